@@ -53,7 +53,7 @@ linters:
         text: "^exported:"
       # The cases of open bugs are kept as they were first shown.
       - path: test/known/.*_test\.go
-        linters: [errcheck, revive, staticcheck, unused, usestdlibvars]
+        linters: [bodyclose, errcheck, errorlint, revive, staticcheck, unused, usestdlibvars, usetesting]
 
 formatters:
   enable:
