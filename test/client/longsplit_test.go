@@ -69,5 +69,7 @@ func TestNoReaderSeesHalfOfALongSplitWhoseLeaderStops(t *testing.T) {
 		}
 		s.cluster.Restart(leader)
 		require.Len(t, describe(t, s.Client, region.Range{}, region.Filter{}), pieces)
+		// It must have caught up before another stops.
+		require.Len(t, describe(t, s.cluster.Client(leader), region.Range{}, region.Filter{}), pieces)
 	}
 }

@@ -49,10 +49,10 @@ func TestStartingAReplicaReplacesADeadOne(t *testing.T) {
 	load.WaitForProgress()
 
 	// Its flags do no harm at later starts.
-	awaitServing(c, c.Replicas[0], c.Replicas[1], added)
+	c.AwaitServing(c.Replicas[0], c.Replicas[1], added)
 	require.NoError(t, added.Wipe())
 	require.NoError(t, added.Start())
-	awaitServing(c, added)
+	c.AwaitServing(added)
 	awaitVoters(c, voters...)
 	load.Finish(c, voters...)
 }
@@ -69,7 +69,7 @@ func TestAReplacementWaitsForALeader(t *testing.T) {
 	awaitLogged(t, c.Replicas[0], "this replica does not serve")
 	require.NotContains(t, awaitLogged(t, added, ""), "quarry init")
 	require.NoError(t, c.Replicas[1].Start())
-	vouchFor(c, c.Replicas[1])
+	c.VouchFor(c.Replicas[1])
 	awaitVoters(c, append(c.Endpoints()[:2], added.Addr)...)
 }
 

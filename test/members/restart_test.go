@@ -18,7 +18,7 @@ func TestOneReplicaIsLostAndTheOthersRestartCleanly(t *testing.T) {
 		load.WaitForProgress()
 		p.Stop()
 		require.NoError(t, p.Start())
-		vouchFor(c, p)
+		c.VouchFor(p)
 	}
 	load.WaitForProgress()
 	load.Finish(c, c.Endpoints()[:2]...)
@@ -35,7 +35,7 @@ func TestFourOfFiveComeBackAfterACleanStop(t *testing.T) {
 	for _, p := range c.Replicas[:4] {
 		require.NoError(t, p.Start())
 	}
-	vouchFor(c, c.Replicas[:3]...)
+	c.VouchFor(c.Replicas[:3]...)
 	load.Finish(c, c.Endpoints()[:4]...)
 }
 
@@ -61,5 +61,5 @@ func TestAStartThatFailsLeavesTheFolderSound(t *testing.T) {
 		require.Contains(t, string(printed), "in use")
 	}
 	require.NoError(t, p.Start())
-	vouchFor(c, p)
+	c.VouchFor(p)
 }

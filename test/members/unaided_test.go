@@ -34,31 +34,6 @@ func awaitLogged(t *testing.T, p *localcluster.Process, words string) string {
 	return string(log)
 }
 
-// awaitServing waits until each of some replicas has caught up since its last start.
-func awaitServing(c *harness.Rig, replicas ...*localcluster.Process) {
-	c.T.Helper()
-	for _, p := range replicas {
-		require.Eventually(c.T, func() bool {
-			status, _ := c.Client.Status(c.T.Context(), p.Addr)
-			return status.GetServing()
-		}, harness.Patience, 10*time.Millisecond, p.Name)
-	}
-}
-
-// vouchFor requires each of some replicas to wait for the operator, and all of them to serve after one vouch each.
-func vouchFor(c *harness.Rig, waiting ...*localcluster.Process) {
-	c.T.Helper()
-	for _, p := range waiting {
-		require.Eventually(c.T, func() bool {
-			status, _ := c.Client.Status(c.T.Context(), p.Addr)
-			return strings.Contains(status.GetReason(), "quarry member vouch")
-		}, harness.Patience, 10*time.Millisecond, p.Name)
-		_, err := c.Client.Vouch(c.T.Context(), p.Addr)
-		require.NoError(c.T, err)
-	}
-	awaitServing(c, waiting...)
-}
-
 func TestEachOfThreeThatCrashesBesideADeadReplicaNeedsOneVouch(t *testing.T) {
 	t.Parallel()
 	c := inOneBoot(t, localcluster.Config{TLS: true})
@@ -68,7 +43,7 @@ func TestEachOfThreeThatCrashesBesideADeadReplicaNeedsOneVouch(t *testing.T) {
 	for _, crashing := range [][]*localcluster.Process{c.Replicas[:1], c.Replicas[1:2], c.Replicas[:2]} {
 		load.WaitForProgress()
 		harness.RestartAfterACrash(t, crashing...)
-		vouchFor(c, crashing...)
+		c.VouchFor(crashing...)
 	}
 	load.WaitForProgress()
 	load.Finish(c, c.Endpoints()[:2]...)
@@ -87,7 +62,7 @@ func TestFourOrFiveRestartOneAtATimeBesideADeadReplicaWithNoOperator(t *testing.
 				p.Stop()
 			}
 			harness.RestartAfterACrash(t, p)
-			awaitServing(c, p)
+			c.AwaitServing(p)
 		}
 		load.WaitForProgress()
 		load.Finish(c, c.Endpoints()[1:]...)
@@ -105,7 +80,7 @@ func TestACleanRestartBesideEitherDeadReplicaNeedsOneVouch(t *testing.T) {
 		load.WaitForProgress()
 		c.Replicas[dead].Kill()
 		require.NoError(t, restarted.Start())
-		vouchFor(c, restarted)
+		c.VouchFor(restarted)
 		load.Finish(c, restarted.Addr, c.Replicas[1-dead].Addr)
 	}
 }
@@ -155,7 +130,7 @@ func TestThreeOfFourComeBackFromAPowerCutAfterTwoVouches(t *testing.T) {
 	load.WaitForProgress()
 	c.Lose()
 	harness.RestartAfterACrash(t, c.Replicas[1:]...)
-	vouchFor(c, c.Replicas[1:3]...)
+	c.VouchFor(c.Replicas[1:3]...)
 	load.WaitForProgress()
 	load.Finish(c, c.Endpoints()[1:]...)
 }

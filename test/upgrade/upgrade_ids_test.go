@@ -97,6 +97,7 @@ func TestUpgradeLowersNoMembersCounter(t *testing.T) {
 
 	// A member whose counter is the lower leads when the last one comes.
 	restartAll(c, current, c.Replicas[1:]...)
+	c.VouchFor(c.Replicas[1:]...)
 	c.AwaitLeader()
 	c.Replicas[0].SetBinary(current)
 	require.NoError(t, c.Replicas[0].Start())

@@ -145,6 +145,7 @@ func undoUpgrade(t *testing.T, from earlierRelease) {
 	before, _ := c.HandOut()
 	c.WaitHealthy()
 	restartAll(c, current, c.Replicas[1:]...)
+	c.VouchFor(c.Replicas[1:]...)
 	c.AwaitLeader()
 	c.Refuses("needs every replica to run the new version", "subscription", "retention", "1h")
 	c.Refuses("go back to the earlier release", "member", "remove", "1")
@@ -154,6 +155,7 @@ func undoUpgrade(t *testing.T, from earlierRelease) {
 
 	// A member whose folder is lost does not hold the upgrade up.
 	restartAll(c, current, c.Replicas[1:]...)
+	c.VouchFor(c.Replicas[1:]...)
 	c.AwaitLeader()
 	require.NoError(t, c.Replicas[0].Wipe())
 	c.Replicas[0].SetBinary(current)

@@ -99,7 +99,7 @@ func (s Survivor) checkNewest(snapshot SnapshotFile) error {
 	if err != nil {
 		return err
 	}
-	doubt := ""
+	var doubt string
 	switch {
 	case !inEveryCommit(id.ID, snapshot, contents, record):
 		doubt = "other voters could acknowledge writes without its replica"
