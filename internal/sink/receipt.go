@@ -38,8 +38,11 @@ func (r *Receipt) UnmarshalText(typed []byte) error {
 // Confirm says that everything before the receipt has been dealt with.
 func (r *Receipt) Confirm(ctx context.Context, c *client.Client, name string) error {
 	named, err := c.Subscription(ctx, name)
-	if err == nil {
-		_, err = c.RenewSubscription(ctx, named.Renewal(r.Token, r.Checkpoint))
+	if err != nil {
+		return err
 	}
+	renewal := named.Renewal(r.Token, r.Checkpoint)
+	renewal.ContentsConsumed = true
+	_, err = c.RenewSubscription(ctx, renewal)
 	return err
 }

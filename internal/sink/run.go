@@ -2,7 +2,6 @@ package sink
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -49,7 +48,7 @@ func (s *run) takeOver(ctx context.Context, now client.NamedSubscription) (_ cli
 		if _, err := s.mustMove(now); err != nil {
 			return now, err
 		}
-		if now, err = s.Client.ResumeSubscription(ctx, s.Name); err != nil || now.ID != s.listed.ID {
+		if now, err = s.resume(ctx, now); err != nil {
 			return now, err
 		}
 		s.token = now.FencingToken
@@ -72,7 +71,7 @@ func (s *run) send(life context.Context, options client.SubscribeOptions) error 
 	}
 	defer func() { _ = feed.Close() }() // It has no checkpoint to save.
 	defer s.to.Close()
-	saved := s.listed.Renewal(feed.FencingToken(), feed.After())
+	saved := s.aimedHere(s.listed.Renewal(feed.FencingToken(), feed.After()))
 	waiting := newQueue()
 	group.Go(func() error { return waiting.fill(feed) })
 	group.Go(func() error { return s.drain(ctx, waiting, saved) })
@@ -133,7 +132,7 @@ func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubsc
 		s.bytes.Add(uint64(size))
 		// Contents are sent again until the checkpoint has risen, so the first timestamp itself is never marked.
 		if batch.Resolved > saved.Checkpoint {
-			saved.Checkpoint, saved.Destination = batch.Resolved, s.To.ID()
+			saved.Checkpoint = batch.Resolved
 			if err := s.resolve(ctx, saved); err != nil {
 				return err
 			}
@@ -172,10 +171,10 @@ func (s *run) save(ctx context.Context, saved client.NamedSubscription) error {
 
 func (s *run) note(now client.NamedSubscription) error {
 	if now.ID != s.listed.ID {
-		return fmt.Errorf("%w: the subscription %q has been dropped and made again", client.ErrFenced, s.Name)
+		return s.madeAgain()
 	}
 	if s.goesElsewhere(now) {
-		return sentElsewhere(now)
+		return s.sentElsewhere(now)
 	}
 	s.listed = now
 	s.checkpoint.Store(uint64(now.Checkpoint))

@@ -97,19 +97,13 @@ func (s *Sink) Run(ctx context.Context) error {
 	if err := whole.timed(func() error { return s.check(ctx, saved) }); err != nil {
 		return err
 	}
+	if err := whole.timed(func() error { return s.awaitTurn(ctx) }); err != nil {
+		return err
+	}
 	if len(saved.Parts) == 0 {
 		return whole.keepSending(ctx, nil)
 	}
-	if err := outlast(ctx, s.Logger, func() error { return s.moveParts(ctx) }); err != nil {
-		return err
-	}
-	return outlast(ctx, s.Logger, func() error {
-		return s.Client.Work(ctx, s.Name, s.Worker, func(ctx context.Context, part *client.SubscriptionPart) error {
-			r := &run{Sink: s, part: part.Index, listed: saved}
-			r.to, r.apart = s.To.ForPart(part.Index)
-			return r.keepSending(ctx, part)
-		})
-	})
+	return s.share(ctx, saved)
 }
 
 // awaitFeed returns once the feed servers of the subscription, or of one of its parts, can be reached.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -31,14 +32,43 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 	if s.After > newest {
 		return fmt.Errorf("--after %d is in the future: the newest timestamp is %d", s.After, newest)
 	}
+	point, _, err := s.Client.Retention(ctx)
+	if err != nil {
+		return err
+	}
+	if s.After < point {
+		return fmt.Errorf("%w: changes after %d are no longer all kept: give an --after that is later than %s and do without what came before, "+
+			"or create the subscription again with --contents and send it to a new destination", client.ErrExpired, s.After, point.Time().UTC().Format(time.RFC3339))
+	}
 	return s.Client.CheckResume(ctx, saved, s.After)
 }
 
-func (s *Sink) goesElsewhere(now client.NamedSubscription) bool {
-	return now.Destination != 0 && now.Destination != s.To.ID()
+func (s *Sink) formatName() string {
+	if s.Format.Debezium {
+		return "debezium"
+	}
+	return "quarry"
 }
 
-func sentElsewhere(now client.NamedSubscription) error {
+// aimedHere has a save bind the subscription to this destination and format, or be refused if it has others.
+func (s *Sink) aimedHere(save client.NamedSubscription) client.NamedSubscription {
+	save.Destination, save.Format = s.To.ID(), s.formatName()
+	return save
+}
+
+func (s *Sink) madeAgain() error {
+	return fmt.Errorf("%w: the subscription %q has been dropped and made again", client.ErrFenced, s.Name)
+}
+
+func (s *Sink) goesElsewhere(now client.NamedSubscription) bool {
+	return now.Destination != 0 && now.Destination != s.To.ID() || now.Format != "" && now.Format != s.formatName()
+}
+
+func (s *Sink) sentElsewhere(now client.NamedSubscription) error {
+	if now.Destination == s.To.ID() {
+		return fmt.Errorf("the subscription %q has been sent here with --format %s, and markers in another would pass changes that never came in it: "+
+			"give that --format, or create another subscription with --contents for this one", now.Name, now.Format)
+	}
 	return fmt.Errorf("the changes of the subscription %q have gone to another destination or subscriber, so markers here would pass some that never came: "+
 		"give --to as its last sink had it, or create another subscription for this destination. "+
 		"If this is the same one at a new address, or needs only what is yet to be sent, stop the other sinks and give --after the checkpoint, which is now %d",
@@ -51,7 +81,7 @@ func (s *Sink) mustMove(now client.NamedSubscription) (bool, error) {
 		return s.After > now.Checkpoint, nil
 	}
 	if s.After < now.Checkpoint {
-		return false, sentElsewhere(now)
+		return false, s.sentElsewhere(now)
 	}
 	return true, nil
 }
@@ -61,16 +91,66 @@ func (s *Sink) move(ctx context.Context, now client.NamedSubscription, token uin
 	if moves, err := s.mustMove(now); !moves {
 		return now, err
 	}
-	moved := now.Renewal(token, s.After)
-	moved.Destination = s.To.ID()
-	return s.Client.RenewSubscription(ctx, moved)
+	return s.Client.RenewSubscription(ctx, s.aimedHere(now.Renewal(token, s.After)))
+}
+
+// resume takes the subscription over, if it still is as it was read. That binds it to this destination, unless it has yet to be moved here.
+func (s *Sink) resume(ctx context.Context, read client.NamedSubscription) (client.NamedSubscription, error) {
+	if !s.goesElsewhere(read) {
+		read = s.aimedHere(read)
+	}
+	resumed, err := s.Client.TakeOver(ctx, read)
+	if errors.Is(err, client.ErrFenced) {
+		return resumed, fmt.Errorf("%w: the subscription %q has changed hands since it was read", client.ErrUnavailable, s.Name)
+	}
+	return resumed, err
+}
+
+// awaitTurn keeps a sink that its webhook does not admit from taking work from one that is running.
+func (s *Sink) awaitTurn(ctx context.Context) error {
+	hook, is := s.To.(*webhook)
+	if !is || hook.admitted {
+		return nil
+	}
+	return outlast(ctx, s.Logger, func() error {
+		now, err := s.Client.Subscription(ctx, s.Name)
+		if err != nil || !now.InUse {
+			return err
+		}
+		// Parts are never moved from under live workers.
+		if moves, err := s.mustMove(now); err != nil || moves && len(now.Parts) > 0 {
+			return err
+		}
+		answer, err := hook.probe(ctx)
+		if err == nil && !hook.admitted {
+			err = fmt.Errorf("%w: another has the subscription, and is left to go on until the webhook takes this sink's empty request: %s", errInterrupted, answer.Error())
+		}
+		return err
+	})
+}
+
+// share joins the workers of a subscription with parts, which binds it to this destination before any part is consumed.
+func (s *Sink) share(ctx context.Context, checked client.NamedSubscription) error {
+	if err := outlast(ctx, s.Logger, func() error { return s.moveParts(ctx, checked.ID) }); err != nil {
+		return err
+	}
+	return outlast(ctx, s.Logger, func() error {
+		return s.Client.WorkFor(ctx, s.aimedHere(checked), s.Worker, func(ctx context.Context, part *client.SubscriptionPart) error {
+			r := &run{Sink: s, part: part.Index, listed: checked}
+			r.to, r.apart = s.To.ForPart(part.Index)
+			return r.keepSending(ctx, part)
+		})
+	})
 }
 
 // moveParts moves every part, since this sink may be given only some of them.
-func (s *Sink) moveParts(ctx context.Context) error {
+func (s *Sink) moveParts(ctx context.Context, id uint64) error {
 	now, err := s.Client.Subscription(ctx, s.Name)
 	// A dead worker, such as one of a backup's, is listed until its lease is over. A live one renews it first.
 	for heard := now.WorkersHeard; err == nil; now, err = s.Client.Subscription(ctx, s.Name) {
+		if now.ID != id {
+			return s.madeAgain()
+		}
 		if moves, err := s.mustMove(now); !moves {
 			return err
 		}
@@ -83,7 +163,7 @@ func (s *Sink) moveParts(ctx context.Context) error {
 		time.Sleep(200 * time.Millisecond)
 	}
 	if err == nil {
-		now, err = s.Client.ResumeSubscription(ctx, s.Name)
+		now, err = s.resume(ctx, now)
 	}
 	if err == nil {
 		_, err = s.move(ctx, now, now.FencingToken)

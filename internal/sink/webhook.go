@@ -36,6 +36,8 @@ type webhook struct {
 	url    *url.URL
 	source Source
 	part   int
+	// admitted says that the last probe was taken.
+	admitted bool
 
 	run      region.Timestamp
 	owns     func() error
@@ -56,16 +58,25 @@ func (w *webhook) ForPart(index int) (Destination, bool) {
 // counts against it only if it cannot be reached, or turns the sender or the path away.
 func (w *webhook) Check(ctx context.Context, source Source) error {
 	w.source = source
-	probe := &webhook{Config: w.Config, url: w.url, source: source, owns: func() error { return nil }}
+	_, err := w.probe(ctx)
+	return err
+}
+
+// probe returns the receiver's answer to an empty request, and notes whether that has admitted the sender.
+func (w *webhook) probe(ctx context.Context) (answer, err error) {
+	probe := &webhook{Config: w.Config, url: w.url, source: w.source, owns: func() error { return nil }}
 	defer probe.Close()
-	return retry(ctx, w.Logger, "the webhook", func() error {
+	err = retry(ctx, w.Logger, "the webhook", func() error {
 		var reached atomic.Bool
-		err := probe.post(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }}), nil)
-		if reached.Load() && isReceivers(err) && !isAny(err, turnedAway) {
+		answer = probe.post(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }}), nil)
+		if reached.Load() && isReceivers(answer) && !isAny(answer, turnedAway) {
 			return nil
 		}
-		return err
+		return answer
 	})
+	// A receiver that heeds sequence numbers refuses this one with 409.
+	w.admitted = answer == nil || errors.Is(answer, status(http.StatusConflict))
+	return answer, err
 }
 
 // ID leaves out the URL's user and password. A query may choose the receiver, so it counts.

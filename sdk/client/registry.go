@@ -72,13 +72,24 @@ type NamedSubscription struct {
 	HistoryExpired bool
 	// Held is set in answers. It is the checkpoint's age, which RetentionLimits.MaxHold bounds. Outages of the cluster do not count.
 	Held time.Duration
-	// WithContents has each subscriber begin with the range's contents, until one has consumed them and the checkpoint
-	// has risen. It is set when creating.
+	// WithContents has each subscriber begin with the range's contents, until one has consumed them. It is set when creating.
 	WithContents bool
-	// Destination is an odd number that stands for where its changes go, or 0. A save with a FencingToken sets it, but a part's
-	// that gives another, or none with a higher checkpoint, is ErrInvalid. It becomes even if a lone subscriber that gives none
-	// raises the checkpoint. When it changes, every part goes back to the subscription's checkpoint.
+	// ContentsConsumed, in a save with a FencingToken, says that Checkpoint is a resolved timestamp of that subscriber's feed.
+	// The one that ends the contents is the first checkpoint itself, so without this they are owed until a later one is saved.
+	ContentsConsumed bool
+	// Destination is an odd number that stands for where its changes go. It is 0 until one is given, and becomes even once changes
+	// are consumed with none. Giving another to TakeOver, WorkFor or a part's save is ErrInvalid, as is consuming a part with none.
+	// Only a lone subscriber's save replaces it. Every part then goes back to the subscription's checkpoint.
 	Destination uint64
+	// Format names how changes are written at the Destination. It is given with that, and kept by the same rules.
+	Format string
+	// Bookmark is at most 64 bytes that say what the Destination held. A save with a FencingToken sets it, or its part's, unless it gives
+	// none or a lower Checkpoint. All are cleared when the subscription is given another Destination.
+	Bookmark []byte
+	// Takeovers is set in answers. It counts the times that it has been resumed or joined.
+	Takeovers uint64
+	// InUse is set in answers, if it has had such a takeover and has a live subscriber or workers.
+	InUse bool
 	// Parts, if any, cover Range in key order, for Work to share. They are fixed when creating. Checkpoint is the lowest of theirs.
 	Parts []SubscriptionPart
 	// Workers are the names of those that share them, in answers.
@@ -101,6 +112,7 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 		Destination: s.GetDestination(), Held: time.Duration(s.GetHeldMillis()) * time.Millisecond, PreviousValues: s.GetPreviousValues(),
+		Format: s.GetFormat(), Takeovers: s.GetTakeovers(), InUse: s.GetInUse(), Bookmark: s.GetBookmark(),
 	}
 	if len(s.GetRanges()) > 0 {
 		named.Ranges = wire.KeysOf(s)
@@ -108,6 +120,7 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	for i, p := range s.GetParts() {
 		named.Parts = append(named.Parts, SubscriptionPart{
 			Range: wire.RangeFromProto(p.GetRange()), Index: i, Checkpoint: region.Timestamp(p.GetCheckpoint()), Worker: p.GetHolder().GetName(), FencingToken: p.GetFencingToken(),
+			WithContents: s.GetWithContents() && p.GetCheckpoint() == s.GetCheckpoint() && !p.GetContentsConsumed(), Bookmark: p.GetBookmark(),
 		})
 	}
 	for _, w := range s.GetWorkers() {
@@ -155,8 +168,9 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents, Destination: s.Destination,
-		PreviousValues: s.PreviousValues,
+		PreviousValues: s.PreviousValues, Format: s.Format, Id: s.ID, Bookmark: s.Bookmark,
 	}
+	request.ContentsConsumed = s.ContentsConsumed
 	for _, keys := range s.Ranges {
 		request.Subscription.Ranges = append(request.Subscription.Ranges, wire.RangeToProto(keys))
 	}

@@ -26,8 +26,8 @@ type checkpointer struct {
 	// saved is the subscription as it was resumed, with this subscriber's token.
 	saved    NamedSubscription
 	consumed atomic.Uint64
-	// expired is set once the feed has found that changes after the checkpoint are gone.
-	expired atomic.Bool
+	// expiredAfter is 0 until the feed has found that changes after it are gone.
+	expiredAfter atomic.Uint64
 	// ttl is the last that any save was told, and shortened is raised when that falls.
 	ttl       atomic.Int64
 	shortened wake.Signal
@@ -53,7 +53,7 @@ func (s *Subscription) resumeNamed() error {
 		}
 		part := saved.Parts[given.Index]
 		s.options.Ranges = keymap.ClipAll(saved.Ranges, part.Range)
-		s.options.Range, saved.Checkpoint, saved.WithContents = part.Range, part.Checkpoint, saved.WithContents && part.Checkpoint == saved.Checkpoint
+		s.options.Range, saved.Checkpoint, saved.WithContents = part.Range, part.Checkpoint, part.WithContents
 	}
 	s.options.After = cmp.Or(s.options.After, saved.Checkpoint)
 	s.options.Contents = s.options.Contents || saved.WithContents && s.options.After <= saved.Checkpoint
@@ -121,17 +121,6 @@ func (c *Client) CheckResume(ctx context.Context, saved NamedSubscription, after
 		"create it again with the contents, or resume after %d and do without what came before", saved.Name, after, restoredAt)
 }
 
-// ResumeSubscription takes a named subscription over, and returns it with a new FencingToken for
-// RenewSubscription. Subscribe does this by itself, given a Name.
-func (c *Client) ResumeSubscription(ctx context.Context, name string) (NamedSubscription, error) {
-	listed, err := c.Subscription(ctx, name)
-	if err != nil {
-		return NamedSubscription{}, err
-	}
-	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, ResumeToken: newToken()}
-	return c.saveSubscription(ctx, listed.Renewal(0, 0), request)
-}
-
 // run saves until ctx ends or the subscription is no longer this subscriber's.
 func (c *checkpointer) run(ctx context.Context) error {
 	for c.shortened.Wait(ctx, max(min(checkpointEvery, time.Duration(c.ttl.Load())/4), time.Millisecond)) {
@@ -150,8 +139,9 @@ func subscriptionLost(err error) bool {
 
 func (c *checkpointer) save(ctx context.Context, release bool) error {
 	renewal := c.saved.Renewal(c.saved.FencingToken, region.Timestamp(c.consumed.Load()))
-	renewal.HistoryExpired = c.expired.Load()
-	saved, err := c.client.saveSubscription(ctx, renewal, &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release})
+	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release, ExpiredAfter: c.expiredAfter.Load()}
+	renewal.HistoryExpired, renewal.ContentsConsumed = request.GetExpiredAfter() != 0, renewal.Checkpoint != 0
+	saved, err := c.client.saveSubscription(ctx, renewal, request)
 	if saved.TTL != 0 && c.ttl.Swap(int64(saved.TTL)) > int64(saved.TTL) {
 		c.shortened.Raise()
 	}
@@ -180,7 +170,7 @@ func (s *Subscription) explain(err error) error {
 		resolved = s.feed.Resolved()
 	}
 	if s.named != nil && resolved >= s.named.saved.Checkpoint {
-		s.named.expired.Store(true)
+		s.named.expiredAfter.Store(uint64(resolved))
 	}
 	// A store need not say more than that its history has expired.
 	if cause := refusal.From(err).Cause; cause != "" && cause != ErrExpired.Error() {

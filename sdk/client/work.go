@@ -22,6 +22,10 @@ type SubscriptionPart struct {
 	// Index is its place among the subscription's parts, from 0.
 	Index      int
 	Checkpoint region.Timestamp
+	// WithContents is set in answers, while the part's contents have yet to be consumed.
+	WithContents bool
+	// Bookmark is the last that was saved with its token.
+	Bookmark []byte
 	// Worker is its holder's name, or empty.
 	Worker string
 	// FencingToken is told only to the holder. RenewSubscription with it saves this part's checkpoint, until the part moves.
@@ -42,11 +46,21 @@ func (c *Client) Work(ctx context.Context, name, worker string, consume func(con
 	if err != nil {
 		return err
 	}
+	listed.Destination, listed.Format = 0, ""
+	return c.WorkFor(ctx, listed, worker, consume)
+}
+
+// WorkFor is Work for a subscription as it was read, with the Destination and Format that all its workers must have.
+// It is ErrFenced if that subscription has since been dropped and made again.
+func (c *Client) WorkFor(ctx context.Context, read NamedSubscription, worker string, consume func(context.Context, *SubscriptionPart) error) error {
 	w := &groupWorker{
-		client: c, self: &quarryv1.SubscriptionWorker{Id: newToken(), Name: worker}, named: listed.Renewal(0, 0),
+		client: c, self: &quarryv1.SubscriptionWorker{Id: newToken(), Name: worker}, named: read.arrival(),
 		consume: consume, calls: map[uint64]*partCall{}, returned: wake.NewSignal(),
 	}
-	saved, err := w.renew(ctx, false)
+	saved, err := c.arrive(ctx, read, func(read NamedSubscription) (NamedSubscription, error) {
+		w.named.Takeovers = read.Takeovers
+		return w.renew(ctx, false)
+	})
 	if err != nil {
 		return err
 	}
@@ -109,7 +123,7 @@ func (w *groupWorker) results() map[uint64]error {
 }
 
 func (w *groupWorker) renew(ctx context.Context, release bool) (NamedSubscription, error) {
-	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, Worker: w.self, Release: release}
+	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, Worker: w.self, Release: release, IfTakeovers: new(w.named.Takeovers)}
 	for token, call := range w.calls {
 		if call.result.Load() == nil {
 			request.Running = append(request.Running, token)

@@ -125,25 +125,39 @@ func (c *consumers) confirm(ctx context.Context, w http.ResponseWriter, r *http.
 	return nil
 }
 
-// subscribe takes the subscription over. With a receipt it confirms that instead, and goes on under the same token, so that a
-// consumer which reconnects learns if it has been replaced, and a request of its own that comes late does not replace it.
+// subscribe takes the subscription over. With a receipt it confirms that instead, and begins there under the same token, so that a
+// consumer which reconnects learns if it has been replaced.
 func (c *consumers) subscribe(ctx context.Context, r *http.Request) (*client.Subscription, error) {
-	options := client.SubscribeOptions{Name: r.PathValue("name"), ManualCheckpoint: true, ResolvedEvery: resolvedEvery}
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	typed := query.Get("receipt")
 	if query.Del("receipt"); err != nil || len(query) > 0 || r.Method != http.MethodGet {
 		return nil, refusal.Invalid.Because("the changes are asked for by GET, and its only parameter is receipt")
 	}
-	if typed != "" {
-		var receipt sink.Receipt
-		if err := receipt.UnmarshalText([]byte(typed)); err != nil {
-			return nil, refusal.Invalid.If(err)
-		} else if err := receipt.Confirm(ctx, c.cluster, options.Name); err != nil {
-			return nil, err
-		}
-		options.FencingToken = receipt.Token
+	name := r.PathValue("name")
+	var from sink.Receipt
+	if typed == "" {
+		from.Token, err = c.takeOver(ctx, name)
+	} else if err = refusal.Invalid.If(from.UnmarshalText([]byte(typed))); err == nil {
+		err = from.Confirm(ctx, c.cluster, name)
 	}
-	return c.cluster.Subscribe(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return c.cluster.Subscribe(ctx, client.SubscribeOptions{
+		Name: name, After: from.Checkpoint, FencingToken: from.Token, ManualCheckpoint: true, ResolvedEvery: resolvedEvery,
+	})
+}
+
+// takeOver tries only once. Whoever came between may be the same consumer, which has given up on this server.
+func (c *consumers) takeOver(ctx context.Context, name string) (token uint64, err error) {
+	named, err := c.cluster.Subscription(ctx, name)
+	if err == nil {
+		named, err = c.cluster.TakeOver(ctx, named)
+	}
+	if errors.Is(err, client.ErrFenced) {
+		return 0, refusal.Unavailable.Because("another request has just taken the subscription %q over: ask again to replace that one", name)
+	}
+	return named.FencingToken, err
 }
 
 func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.Request) error {

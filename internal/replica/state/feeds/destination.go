@@ -1,7 +1,7 @@
 package feeds
 
 import (
-	"slices"
+	"cmp"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -11,42 +11,106 @@ import (
 // unnamedDestination stands for that of a subscriber which gives none. It is even, so it is no other's.
 const unnamedDestination = 2
 
-// destination returns where a subscription's changes go, if a save of it is taken.
-func (t *Table) destination(given, old *quarryv1.Subscription) (uint64, error) {
-	named, last := given.GetDestination(), old.GetDestination()
-	shared := t.leases[old.GetName()].flags&leaseShared != 0
+const maxBookmarkBytes = 64
+
+// bind gives saved its destination and format. They are bound by the first subscriber to give them or to consume anything,
+// and only a lone subscriber that has already taken the subscription over can replace them.
+func (t *Table) bind(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) error {
+	given, bound := request.GetSubscription(), old
+	if arrives(request) {
+		bound = t.binding(old)
+	}
+	named, last := given.GetDestination(), bound.GetDestination()
+	saved.Destination, saved.Format = last, bound.GetFormat()
+	lone := !TakesOver(request) && !t.isShared(old)
 	switch {
-	case given.GetFencingToken() == 0:
-		return last, nil
-	case shared && named != 0 && last != 0 && named != last:
-		return 0, refusal.Invalid.Because("the other workers of the subscription %q send it to another destination: give them all the same one", old.GetName())
-	case named != 0:
-		return named, nil
-	case last == 0 || last == unnamedDestination:
-		return last, nil
-	case shared && raisesPart(given, old):
-		return 0, refusal.Invalid.Because("sinks send the subscription %q to one destination, and this worker names none, so that would lack its changes: "+
-			"if it is a sink, upgrade it, and otherwise create another subscription for it", old.GetName())
-	case !shared && given.GetCheckpoint() > old.GetCheckpoint():
-		return unnamedDestination, nil
+	case !FromSubscriber(request), named == 0 && !t.consumes(request, old):
+	case named == 0 && !lone && last != 0 && last != unnamedDestination:
+		return namesNoDestination(old.GetName())
+	case named == 0:
+		saved.Destination, saved.Format = unnamedDestination, ""
+	case lone && named != last:
+		saved.Destination, saved.Format = named, given.GetFormat()
+	case last != 0 && named != last:
+		return refusal.Invalid.Because("the subscription %q has been sent to another destination or subscriber: give all its workers the same one", old.GetName())
+	case !lone && otherFormat(bound, given):
+		return refusal.Invalid.Because("the subscription %q has been sent in the format %q: give all its workers that one", old.GetName(), old.GetFormat())
 	default:
-		return last, nil
+		saved.Destination, saved.Format = named, cmp.Or(given.GetFormat(), bound.GetFormat())
+	}
+	return nil
+}
+
+// binding returns s, or nil if its destination and format no longer bind it: whoever gave them has gone without consuming
+// anything, as a sink does that was given a wrong address.
+func (t *Table) binding(s *quarryv1.Subscription) *quarryv1.Subscription {
+	if t.leases[s.GetName()].flags&leaseUntried != 0 && !t.inUse(s) {
+		return nil
+	}
+	return s
+}
+
+// noteBookmark follows a save that has been taken. A bookmark speaks of one destination, and is kept for it while another
+// subscriber has the changes.
+func (t *Table) noteBookmark(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) {
+	saved.Bookmark = old.GetBookmark()
+	if changesOver(old, saved) && saved.GetDestination() != unnamedDestination {
+		saved.Bookmark = nil
+		for _, p := range saved.GetParts() {
+			p.Bookmark = nil
+		}
+	}
+	given := request.GetSubscription()
+	checkpoint, _ := t.placeOf(request, old)
+	switch at := heldPart(saved, given.GetFencingToken()); {
+	case len(given.GetBookmark()) == 0 || given.GetFencingToken() == 0 || TakesOver(request) || given.GetCheckpoint() < checkpoint:
+	case at >= 0:
+		saved.Parts[at].Bookmark = given.GetBookmark()
+	default:
+		saved.Bookmark = given.GetBookmark()
 	}
 }
 
-func raisesPart(given, old *quarryv1.Subscription) bool {
-	return slices.ContainsFunc(old.GetParts(), func(p *part) bool {
-		return p.GetFencingToken() == given.GetFencingToken() && given.GetCheckpoint() > p.GetCheckpoint()
-	})
+// noteTried follows a save that has been taken.
+func (t *Table) noteTried(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) {
+	lease := t.leases[saved.GetName()]
+	if t.consumes(request, old) {
+		lease.flags &^= leaseUntried
+	} else if old.GetDestination() == 0 && saved.GetDestination() != 0 {
+		lease.flags |= leaseUntried
+	}
+	t.leases[saved.GetName()] = lease
 }
 
-// rewindParts takes every part back to the subscription's checkpoint if the destination changes, since the new one lacks
-// what they had sent beyond it. They keep their places if the changes after that checkpoint are gone.
+func otherFormat(a, b *quarryv1.Subscription) bool {
+	return a.GetFormat() != "" && b.GetFormat() != "" && a.GetFormat() != b.GetFormat()
+}
+
+func namesNoDestination(name string) error {
+	return refusal.Invalid.Because("sinks send the subscription %q to one destination, and this worker names none, so that would lack its changes: "+
+		"if it is a sink, upgrade it, and otherwise create another subscription for it", name)
+}
+
+// rewindParts takes every part back to the subscription's checkpoint if the destination or its format changes, since the new
+// one lacks what they had sent beyond it.
 func (t *Table) rewindParts(old, saved *quarryv1.Subscription) {
-	if old.GetDestination() == 0 || old.GetDestination() == saved.GetDestination() || region.Timestamp(saved.GetCheckpoint()) < t.Retention {
+	if !changesOver(old, saved) || region.Timestamp(saved.GetCheckpoint()) < t.Retention {
 		return
 	}
 	for _, p := range saved.GetParts() {
-		p.Checkpoint = saved.GetCheckpoint()
+		p.Checkpoint, p.ContentsConsumed = saved.GetCheckpoint(), false
 	}
+}
+
+func changesOver(old, saved *quarryv1.Subscription) bool {
+	return old.GetDestination() != 0 && old.GetDestination() != saved.GetDestination() || otherFormat(old, saved)
+}
+
+// checkChangeOver refuses a new destination that could not be given all that follows the checkpoint.
+func (t *Table) checkChangeOver(old, saved *quarryv1.Subscription) error {
+	if changesOver(old, saved) && saved.GetDestination() != unnamedDestination && region.Timestamp(saved.GetCheckpoint()) < t.Retention {
+		return refusal.Expired.Because("the subscription %q cannot go to a new destination from %d, which is before the retention point %d",
+			old.GetName(), saved.GetCheckpoint(), t.Retention)
+	}
+	return nil
 }

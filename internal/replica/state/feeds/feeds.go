@@ -2,7 +2,7 @@
 // subscriptions, and the retention point. It also counts uptime.
 //
 // Uptime and the retention point only rise, and so does a subscription's checkpoint. Expiry is measured in uptime, so an outage
-// expires nothing. A save whose fencing token has been replaced changes nothing.
+// expires nothing. A save whose fencing token has been replaced, or whose conditions no longer hold, changes nothing.
 package feeds
 
 import (

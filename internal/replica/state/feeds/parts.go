@@ -36,7 +36,7 @@ func draftParts(given []*part, old, saved *quarryv1.Subscription) error {
 	for _, p := range old.GetParts() {
 		saved.Parts = append(saved.Parts, &part{
 			Range: p.GetRange(), Checkpoint: p.GetCheckpoint(), FencingToken: p.GetFencingToken(), Holder: p.GetHolder(), Recalled: p.GetRecalled(),
-			ExpiredMillis: p.ExpiredMillis,
+			ExpiredMillis: p.ExpiredMillis, Bookmark: p.GetBookmark(), ContentsConsumed: p.GetContentsConsumed(),
 		})
 	}
 	if saved.Workers = slices.Clone(old.GetWorkers()); old != nil || len(given) == 0 {
@@ -64,7 +64,7 @@ var errUntiled = refusal.Invalid.Because("a subscription's parts must cover exac
 // fenceParts is fence for a subscription that may have parts. Its own token is one subscriber's, which saves all the parts at
 // once, or is shared by workers, who save each part with its own.
 func (t *Table) fenceParts(s rules.Step, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) (uint64, error) {
-	given, shared := request.GetSubscription(), t.leases[old.GetName()].flags&leaseShared != 0
+	given, shared := request.GetSubscription(), t.isShared(old)
 	switch {
 	case request.GetWorker() != nil:
 		token, err := admitWorker(s, request, old, shared)
@@ -85,10 +85,14 @@ func (t *Table) fenceParts(s rules.Step, request *quarryv1.SaveSubscriptionReque
 	return fence(s, request, old, saved)
 }
 
+func (t *Table) isShared(s *quarryv1.Subscription) bool {
+	return t.leases[s.GetName()].flags&leaseShared != 0
+}
+
 // savePart raises the checkpoint of the part whose token is given. The subscription's is the lowest.
 func savePart(given, old, saved *quarryv1.Subscription) error {
 	parts := saved.GetParts()
-	at := slices.IndexFunc(parts, func(p *part) bool { return p.GetFencingToken() == given.GetFencingToken() })
+	at := heldPart(saved, given.GetFencingToken())
 	if at < 0 {
 		return refusal.Fenced.Because("workers share the subscription %q, and this token holds none of its parts", old.GetName())
 	}
@@ -166,8 +170,12 @@ func (t *Table) lapsed(w *worker) bool { return t.Uptime-w.GetRenewedMillis() >=
 
 // describeParts has only the names and renewals of live workers, and only the tokens of the parts that one of them is to run.
 func (t *Table) describeParts(s *quarryv1.Subscription, forWorker uint64) (parts []*part, workers []*worker) {
+	bound := t.binding(s) != nil
 	for _, p := range s.GetParts() {
-		shown := &part{Range: p.GetRange(), Checkpoint: p.GetCheckpoint()}
+		shown := &part{Range: p.GetRange(), Checkpoint: p.GetCheckpoint(), ContentsConsumed: p.GetContentsConsumed()}
+		if bound {
+			shown.Bookmark = p.GetBookmark()
+		}
 		if holder := p.GetHolder(); holder != nil && !t.lapsed(holder) {
 			shown.Holder, shown.Recalled = &worker{Name: holder.GetName()}, p.GetRecalled()
 			shown.FencingToken = p.GetFencingToken() * rules.Bit(holder.GetId() == forWorker && !p.GetRecalled())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -33,6 +34,8 @@ const (
 	leaseCreatedByOwner
 	// leaseShared lasts from a worker's joining until a resume. The subscription's token is then the workers'.
 	leaseShared
+	// leaseUntried says that nothing has been consumed since the subscription's first destination was given.
+	leaseUntried
 )
 
 // NoticeMillis is how long a subscriber may take to learn of a shorter TTL, which it does at its next save.
@@ -114,6 +117,19 @@ func (t *Table) notice(request *quarryv1.SaveSubscriptionRequest, old, saved *qu
 		return 0
 	}
 	return min(max(t.timeLeft(old)-saved.GetTtlMillis(), 0), NoticeMillis)
+}
+
+// inUse says whether a subscription has live workers, or a subscriber that has saved within the time that it may take, give or
+// take a tick. It is false until a takeover from version 9 on.
+func (t *Table) inUse(s *quarryv1.Subscription) bool {
+	switch lease := t.leases[s.GetName()]; {
+	case s.GetTakeovers() == 0:
+		return false
+	case t.isShared(s):
+		return slices.ContainsFunc(s.GetWorkers(), func(w *worker) bool { return !t.lapsed(w) })
+	default:
+		return lease.flags&leaseHeld != 0 && t.Uptime-lease.renewed <= min(NoticeMillis, s.GetTtlMillis()/4)+rules.TickMillis
+	}
 }
 
 // after returns the flags with leaseHeld and leaseShared as a save leaves them.

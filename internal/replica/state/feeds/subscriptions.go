@@ -36,14 +36,22 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	if err == nil && old == nil {
 		err = t.checkRoomForKeys(s, request.GetCaller(), saved)
 	}
-	if err == nil && old != nil && s.Version >= rules.Version8 {
-		saved.Destination, err = t.destination(given, old)
+	if err == nil && old != nil && s.Version == rules.Version8 {
+		saved.Destination, err = t.destinationV8(given, old)
+	}
+	if err == nil && old != nil && s.Version >= rules.Version9 {
+		err = t.draftConditions(request, old, saved)
 	}
 	if err == nil {
 		err = t.renewLease(s, request, old, saved)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if old != nil && s.Version >= rules.Version9 {
+		t.noteContents(request, old, saved)
+		t.noteBookmark(request, old, saved)
+		t.noteTried(request, old, saved)
 	}
 	t.subscriptions.Set(name, saved)
 	answer := t.describe(saved, s.Now, request.GetWorker().GetId())
@@ -115,11 +123,12 @@ func (t *Table) hasItsShare(caller string) bool {
 // describe leaves out the token, with which any reader could pass for the subscriber.
 func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker uint64) *quarryv1.Subscription {
 	parts, workers := t.describeParts(s, forWorker)
-	checkpoint := region.Timestamp(s.GetCheckpoint())
+	checkpoint, bound := region.Timestamp(s.GetCheckpoint()), t.binding(s)
 	return &quarryv1.Subscription{
 		Name: s.GetName(), Id: s.GetId(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
 		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired() || checkpoint < t.passed(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
-		Destination: s.GetDestination(), HeldMillis: t.age(checkpoint), Ranges: s.GetRanges(), PreviousValues: s.GetPreviousValues(),
+		Destination: bound.GetDestination(), HeldMillis: t.age(checkpoint), Ranges: s.GetRanges(), PreviousValues: s.GetPreviousValues(),
+		Format: bound.GetFormat(), Takeovers: s.GetTakeovers(), InUse: t.inUse(s), Bookmark: bound.GetBookmark(),
 	}
 }
 

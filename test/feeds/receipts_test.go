@@ -1,0 +1,106 @@
+package feeds
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/test/harness"
+)
+
+// consumer reads the subscription "copy" over HTTP.
+type consumer struct {
+	t   *testing.T
+	url string
+}
+
+func newConsumer(t *testing.T, server string) consumer {
+	harness.SinkMetrics(t, server)
+	return consumer{t, fmt.Sprintf("http://%s/v1/subscriptions/copy/", server)}
+}
+
+// read returns the keys of a new stream up to the first resolved line at or after a timestamp, and that line's receipt.
+func (c consumer) read(receipt string, through region.Timestamp) (keys []string, last string) {
+	response, err := http.Get(c.url + "changes?receipt=" + receipt)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	require.Equal(c.t, http.StatusOK, response.StatusCode)
+	for lines := json.NewDecoder(response.Body); ; {
+		var line struct {
+			Key, Receipt string
+			Resolved     region.Timestamp `json:",string"`
+		}
+		require.NoError(c.t, lines.Decode(&line))
+		if line.Key != "" {
+			keys = append(keys, line.Key)
+		} else if line.Receipt != "" && line.Resolved >= through {
+			return keys, line.Receipt
+		}
+	}
+}
+
+func (c consumer) confirm(receipt string) {
+	response, err := http.Post(c.url+"confirm", "text/plain", strings.NewReader(receipt))
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	said, _ := io.ReadAll(response.Body)
+	require.Equal(c.t, http.StatusOK, response.StatusCode, "%s", said)
+}
+
+func TestAStreamBeginsAtItsReceiptThoughALaterOneWasConfirmed(t *testing.T) {
+	t.Parallel()
+	c, feed, store := harness.StartFed(t, "", 1)
+	c.Quarry("subscription", "create", "copy")
+	from := newConsumer(t, feed.HTTPAddr)
+	_, backedUp := from.read("", store.Put([]byte("v"), []byte("a")))
+	_, later := from.read(backedUp, store.Put([]byte("v"), []byte("b")))
+	from.confirm(later)
+	keys, _ := from.read(backedUp, store.Put([]byte("v"), []byte("c")))
+	require.Subset(t, keys, []string{"b", "c"})
+	require.NotContains(t, keys, "a")
+}
+
+func TestContentsDoNotFollowTheirConfirmedEnd(t *testing.T) {
+	t.Parallel()
+	// Each reads the contents and confirms their end, and returns the receipt to go on with, if any.
+	for name, consume := range map[string]func(*harness.Rig, consumer) string{
+		"going on with the receipt": func(_ *harness.Rig, from consumer) string {
+			_, receipt := from.read("", 0)
+			return receipt
+		},
+		"confirming it": func(_ *harness.Rig, from consumer) string {
+			_, receipt := from.read("", 0)
+			from.confirm(receipt)
+			return ""
+		},
+		"in Go": func(c *harness.Rig, _ consumer) string {
+			feed, err := c.Client.Subscribe(c.T.Context(), client.SubscribeOptions{Name: "copy"})
+			require.NoError(c.T, err)
+			defer feed.Close()
+			require.NoError(c.T, harness.ErrorOf(harness.ReadThrough(feed, feed.After())))
+			require.NoError(c.T, feed.Checkpoint(c.T.Context()))
+			return ""
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, feed, store := harness.StartFed(t, "", 1)
+			store.Put([]byte("v"), []byte("old"))
+			c.Quarry("subscription", "create", "copy", "--contents")
+			from := newConsumer(t, feed.HTTPAddr)
+			keys, _ := from.read("", 0)
+			require.Equal(t, []string{"old"}, keys, "reading confirms nothing")
+			receipt := consume(c, from)
+			keys, _ = from.read(receipt, store.Put([]byte("v"), []byte("new")))
+			require.NotContains(t, keys, "old")
+			require.Contains(t, keys, "new")
+		})
+	}
+}
