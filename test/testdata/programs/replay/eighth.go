@@ -44,6 +44,9 @@ func init() {
 		return tokens
 	}
 	eighthReads = func(m *machine) []proto.Message {
+		if m.Version() < state.Version8 {
+			return nil
+		}
 		return []proto.Message{m.Revocations(new(quarryv1.ListRevocationsRequest))}
 	}
 }
