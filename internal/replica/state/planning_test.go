@@ -74,6 +74,15 @@ func TestAPlanFromBeforeARuleDropsAndMergesNothing(t *testing.T) {
 	require.Empty(t, order(right, nil, stepOf(dropPeer, 2)))
 }
 
+func TestARuleCancelsAPlannersPendingMerge(t *testing.T) {
+	for purpose, left := range map[string]int{"merge": 0, "": 1} {
+		l, source, target := newOrderedLog(t)
+		require.Empty(t, l.order(&quarryv1.Order{Region: guardOf(source), Other: guardOf(target), Purpose: purpose, Steps: []*quarryv1.OrderStep{stepOf(merge, 0)}}).GetCause())
+		require.NoError(t, l.setRule(placement.Rule{Name: "target", Range: target.Range, NoMerge: true}))
+		require.Equal(t, left, l.orders.Count())
+	}
+}
+
 func TestARuleCancelsAPlannersPendingDrop(t *testing.T) {
 	l, left, right := newOrderedLog(t)
 	l.order(&quarryv1.Order{Region: guardOf(left), Purpose: "repair", Steps: []*quarryv1.OrderStep{stepOf(dropPeer, 2)}})

@@ -70,3 +70,17 @@ func (t *Table) CancelDrops(keys region.Range) {
 		}
 	}
 }
+
+// CancelMerges follows any change to the rules of some keys, which may forbid a merge there or ask for a border. From version 9
+// it cancels the merges that a planner has ordered, as checkPlanned would have refused them.
+func (t *Table) CancelMerges(keys region.Range) {
+	if t.version < rules.Version9 {
+		return
+	}
+	touches := func(r *quarryv1.Region) bool { return keys.Overlaps(wire.RangeFromProto(r.GetRange())) }
+	for _, o := range t.pending.Values() {
+		if o.GetPurpose() != "" && o.GetOther() != nil && (touches(o.GetRegion()) || touches(o.GetOther())) {
+			t.cancel(o)
+		}
+	}
+}

@@ -98,9 +98,10 @@ func (t *Table) SaveRule(request *quarryv1.SaveRuleRequest, stores []map[string]
 	return nil
 }
 
-// noteChange follows the coming or going of a rule, after which its keys may need more peers than a planner knew.
+// noteChange follows the coming or going of a rule, after which its keys may need more peers or regions than a planner knew.
 func (t *Table) noteChange(r *rule) {
 	t.revision++
+	t.orders.CancelMerges(r.Range)
 	if r.Peers != 0 {
 		t.orders.CancelDrops(r.Range)
 	}
