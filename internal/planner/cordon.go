@@ -18,11 +18,11 @@ const noticeTime = 2 * time.Second
 
 // AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
 // regions of three peers or more has a healthy majority elsewhere. The map may be late, so those regions' leaders and their
-// other peers must bear it out, in reports from at least noticeTime after the call began. It may be wrong too, so the store
+// other peers must bear it out, in reports that were made at least noticeTime after the call began. It may be wrong too, so the store
 // itself must then find its regions there. With trustMap it does without that.
 // If no planner is running, it moves the leaders itself.
 func AwaitCordon(ctx context.Context, c *client.Client, store uint64, trustMap bool, waiting func(what string)) error {
-	w := &cordonWait{store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}}
+	w := &cordonWait{store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}, freshAfter: map[uint64]int64{}}
 	return await(ctx, waiting, func() (string, error) { return w.look(ctx, c) })
 }
 
@@ -38,6 +38,10 @@ type cordonWait struct {
 	heard       map[uint64]time.Time
 	words       map[uint64]int
 	beganMillis int64
+	// noticedAt is a log position from that look. freshAfter has, for each store that has since had answers to all its reports
+	// from before that, a time after which whatever the map has heard from it was made later.
+	noticedAt  uint64
+	freshAfter map[uint64]int64
 	// underWay has, by region, the orders whose present step can no longer be held back.
 	underWay map[uint64]*client.Order
 	// readySince is a position from which every look has found the map to allow the stop, or 0.
@@ -46,6 +50,13 @@ type cordonWait struct {
 
 func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string, err error) {
 	late := time.Now().After(w.noticed)
+	if late && w.noticedAt == 0 {
+		now, err := c.Size(ctx, region.Range{})
+		if err != nil {
+			return "", err
+		}
+		w.noticedAt = now.Position
+	}
 	// The orders come first, so that one which ends meanwhile is seen in the map.
 	orders, ordersErr := c.Orders(ctx)
 	stores, storesErr := c.Stores(ctx)
@@ -125,6 +136,9 @@ func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 			w.words[s.ID]++
 		}
 		w.heard[s.ID] = s.Heard
+		if w.noticedAt != 0 && s.ReportsAfter > w.noticedAt && w.freshAfter[s.ID] == 0 {
+			w.freshAfter[s.ID] = s.Heard.UnixMilli()
+		}
 	}
 	w.roster, w.underWay = newRoster(stores), map[uint64]*client.Order{}
 	for i := range orders {
@@ -175,7 +189,10 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 		return "the other peers of its regions to be heard from"
 	}
 	// A peer may reach the replicas and not its leader, which only that leader can tell.
-	if !w.counting || span.HeardMillis <= w.beganMillis {
+	if w.counting && w.byID[span.Leader].ReportsAfter != 0 && w.freshAfter[span.Leader] == 0 {
+		return fmt.Sprintf("store %d's earlier heartbeats to arrive", span.Leader)
+	}
+	if !w.counting || span.HeardMillis <= max(w.beganMillis, w.freshAfter[span.Leader]) {
 		return "the next heartbeats of its regions"
 	}
 	if o := w.underWay[span.ID]; o != nil && o.Step().Kind == client.RemovePeer && slices.Contains(left, o.Step().Store) && 2*(len(left)-1) <= len(span.Peers)-1 {

@@ -11,7 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
@@ -109,6 +112,39 @@ func TestACordonWaitsForAPeerThatHasJustGoneSilent(t *testing.T) {
 }
 
 // Store 2 reaches the replicas throughout.
+// The leader has lost a peer, and the heartbeats that arrive are from before that, until it says that none is left.
+func TestACordonTakesNoLateHeartbeatForANewOne(t *testing.T) {
+	k := newTrio(t)
+	k.regions[0].Leader, k.regions[0].Peers, k.regions[0].Term, k.regions[0].Epoch.ConfVer = 4, []uint64{2, 3, 4}, 1, 1
+	k.hold(k.regions...)
+	var behind atomic.Bool
+	behind.Store(true)
+	k.speakFor(4, func() uint64 {
+		now, _ := k.client.Size(t.Context(), region.Range{})
+		return map[bool]uint64{true: 1, false: now.Position}[behind.Load()]
+	})
+	k.beat()
+	k.requireCordonWaits("store 4's earlier heartbeats", func() { behind.Store(false) })
+}
+
+// speakFor reports for a store over plain gRPC, until the test ends.
+func (k *trio) speakFor(id uint64, reportsAfter func() uint64) {
+	conn, err := dial.GRPC(k.Address(), nil, security.Replica)
+	require.NoError(k, err)
+	registration := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "127.0.0.1:1"}, Session: id}
+	_, err = quarryv1.NewMapServiceClient(conn).RegisterStore(k.Context(), registration)
+	require.NoError(k, err)
+	var running sync.WaitGroup
+	k.Cleanup(running.Wait)
+	running.Go(func() {
+		defer conn.Close()
+		for ; k.Context().Err() == nil; pause(k.Context(), round) {
+			request := &quarryv1.ReportStoreRequest{Store: id, Session: id, TakesOrders: true, ReportsAfter: reportsAfter()}
+			_, _ = quarryv1.NewStoreServiceClient(conn).ReportStore(k.Context(), request)
+		}
+	})
+}
+
 func TestACordonWaitsForALeadersWordOnAPeerThatHasJustLostIt(t *testing.T) {
 	k := newTrio(t)
 	require.NoError(t, k.client.CordonStore(t.Context(), 3))

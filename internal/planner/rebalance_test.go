@@ -220,6 +220,7 @@ func TestApplySkipsChangedRegionsAndStopsAtAFailure(t *testing.T) {
 // Cluster has one replica, in this process.
 type Cluster interface {
 	Client(replicas ...int) *client.Client
+	Address() string
 	Stop(index int)
 	Restart(index int)
 }

@@ -9,5 +9,9 @@ import (
 
 // A replica imports the planner, so the package's own tests cannot import a replica.
 func init() {
-	planner.StartReplica = func(t *testing.T) planner.Cluster { return replicatest.Start(t, 1) }
+	planner.StartReplica = func(t *testing.T) planner.Cluster { return lone{replicatest.Start(t, 1)} }
 }
+
+type lone struct{ *replicatest.Cluster }
+
+func (l lone) Address() string { return l.Endpoints[0] }

@@ -17,3 +17,18 @@
 It still reaches the replicas, so it counted until that leader reported it. A cordon now counts nothing from its first 2 s, in which a leader must notice, and then needs a new report of each region.
 That adds up to a heartbeat to each cordon: a test that reboots nine stores takes 112 s. Waiting only for the leader's store to speak would be quicker, but stores need not report a lagging peer before the next heartbeat.
 A report that was over 2 s on its way can still mislead. `TestACordonWaitsForALeadersWordOnAPeerThatHasJustLostIt` shows the rule.
+
+## A report that is late
+
+A heartbeat that was made before the cordon, and waited in a backlog, passed for a new one. From version 9 a store's report on itself gives a log position from before which none of its Reporters has an unanswered report (`reportMark`). The command waits until each leader's has passed the moment at which it began to count, and only then for a new heartbeat.
+
+| Option | Why not |
+|---|---|
+| Each leader checks the map, as the cordoned store does | 600 stores would look up 10,000 regions each, and it proves nothing if a store's list has no roles |
+| Wait for three heartbeats | 30 s for each cordon, and it rests on how backlogs are coalesced |
+| A store holds its own report back until the others are answered | A backlog would make it look silent |
+
+It adds up to two reports of a store to each cordon: half a second among a few stores. A leader that gives no such position, as none of v0.8.0 does, is taken as before, since stores are upgraded by cordoning them.
+`TestACordonTakesNoLateHeartbeatForANewOne` and `TestTheMarkPassesNoPositionFromWhichAReportIsUnanswered` show it.
+
+What stays is a leader that says what is not so, or a forged report ([LF1](LF1.md)). Whatever else the command could ask for would come from the same holder of the same certificate. And a peer can always fail just after the last look.

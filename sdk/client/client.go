@@ -89,6 +89,8 @@ type Client struct {
 
 	lookups, sizes, largeLookups, scans *lane
 	ids, timestamps                     *allocator
+	// reporters has those that are open, as its keys.
+	reporters sync.Map
 	// reporter is the one that shares its connection with the allocators.
 	reporter    atomic.Pointer[Reporter]
 	feedServers feedServers

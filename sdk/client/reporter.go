@@ -94,6 +94,7 @@ func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 	r.timer = poll.Main.NewTimer(r.expire)
 	// A connection has one store's share of the leader, so a client's further Reporters get their own.
 	r.lane.apart = !c.reporter.CompareAndSwap(nil, r)
+	c.reporters.Store(r, nil)
 	return r
 }
 
@@ -115,6 +116,7 @@ func (r *Reporter) Close() {
 	r.stop(ErrClosed)
 	r.lane.close()
 	r.client.reporter.CompareAndSwap(r, nil)
+	r.client.reporters.Delete(r)
 }
 
 // Heartbeat queues a report of a region that has been announced at this epoch. Its keys and peers

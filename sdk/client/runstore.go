@@ -116,9 +116,11 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 		r.running.Go(func() { r.checkMap(ctx, c) })
 	}
 	var orders []*quarryv1.Order
+	var reports reportMark
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {
 			request.Session, request.KeptRoll = c.timestamps.session.Load(), c.roll.saved.Load()
+			request.ReportsAfter = reports.advance(c)
 			response, err := c.reportStore(ctx, request)
 			switch {
 			case err == nil:

@@ -53,6 +53,8 @@ type Store struct {
 	TakesOrders, SwapsPeers, FindsTenants bool
 	// MapCheck is its latest, or nil if it gives no StoreConfig.Regions.
 	MapCheck *MapCheck
+	// ReportsAfter is a log position since which it has made any reports that are yet to be saved, or 0 if it does not say.
+	ReportsAfter uint64
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
@@ -66,7 +68,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(), Cordoned: s.GetCordoned(), Replicated: s.GetReplicatedFolder(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
 		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
-		MapCheck: check, FindsTenants: s.GetFindsTenants(),
+		MapCheck: check, FindsTenants: s.GetFindsTenants(), ReportsAfter: s.GetReportsAfter(),
 	}
 }
 

@@ -301,6 +301,9 @@ type ReportStoreRequest struct {
 	KeptRoll uint64 `protobuf:"varint,7,opt,name=kept_roll,json=keptRoll,proto3" json:"kept_roll,omitempty"`
 	// Its latest check, or an empty one before the first. A cordon refuses a store that gives none.
 	MapCheck *MapCheck `protobuf:"bytes,8,opt,name=map_check,json=mapCheck,proto3" json:"map_check,omitempty"`
+	// A position, or at first 1, that it had seen before it made any report of a region that is still unanswered.
+	// A cordon then takes none of its late heartbeats for new. With 0 it can, if they are over 2 s late.
+	ReportsAfter uint64 `protobuf:"varint,9,opt,name=reports_after,json=reportsAfter,proto3" json:"reports_after,omitempty"`
 	// Only the leader keeps this, and it is not saved.
 	Load          *LoadReport `protobuf:"bytes,380,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -433,6 +436,13 @@ func (x *ReportStoreRequest) GetMapCheck() *MapCheck {
 		return x.MapCheck
 	}
 	return nil
+}
+
+func (x *ReportStoreRequest) GetReportsAfter() uint64 {
+	if x != nil {
+		return x.ReportsAfter
+	}
+	return 0
 }
 
 func (x *ReportStoreRequest) GetLoad() *LoadReport {
@@ -1842,7 +1852,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xf4\x04\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\x99\x05\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1859,7 +1869,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
 	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12\x1b\n" +
 	"\tkept_roll\x18\a \x01(\x04R\bkeptRoll\x120\n" +
-	"\tmap_check\x18\b \x01(\v2\x13.quarry.v1.MapCheckR\bmapCheck\x12*\n" +
+	"\tmap_check\x18\b \x01(\v2\x13.quarry.v1.MapCheckR\bmapCheck\x12#\n" +
+	"\rreports_after\x18\t \x01(\x04R\freportsAfter\x12*\n" +
 	"\x04load\x18\xfc\x02 \x01(\v2\x15.quarry.v1.LoadReportR\x04loadJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +

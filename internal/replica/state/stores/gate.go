@@ -69,7 +69,7 @@ func (t *Table) Refound(how Founding) {
 	t.gate.accepted = t.counters.LastTimestamp
 	for _, s := range t.sorted {
 		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{disowns: s.disowns}
-		s.mapCheck = nil
+		s.mapCheck, s.reportsAfter = nil, 0
 		t.await(s)
 	}
 	t.gate.vouched = how.Vouched

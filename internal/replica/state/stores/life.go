@@ -89,6 +89,12 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 		}
 		response.CheckMapAfter = at.Position * rules.Bit(s.cordoned)
 	}
+	if at.Version >= rules.Version9 {
+		s.reportsAfter = request.GetReportsAfter()
+		if s.reportsAfter >= at.Position {
+			s.reportsAfter = 1 // As for a check.
+		}
+	}
 	response.Orders, response.Cut = t.orders.Deliver(at, s.id)
 	response.NextMillis = wire.StoreReportPeriod(t.Count(), t.orders.Count() > 0).Milliseconds()
 	return response, nil

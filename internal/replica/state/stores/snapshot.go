@@ -51,6 +51,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 151, Since: rules.Version8, Save: t.saveSearch, Load: t.loadSearch},
 		{Number: 148, Since: rules.Version8, Save: t.saveChecks, Load: t.loadChecks},
 		{Number: 149, Since: rules.Version8, Save: t.saveUntold, Load: t.loadUntold},
+		{Number: 152, Since: rules.Version9, Save: t.saveReportsAfter, Load: t.loadReportsAfter},
 	}
 }
 
@@ -149,5 +150,18 @@ func (t *Table) loadChecks(d *wire.Decoder) {
 			s.mapCheck = &quarryv1.MapCheck{After: given - 1, Differing: differing}
 		}
 		s.findsTenants = d.Uint() != 0
+	}
+}
+
+func (t *Table) saveReportsAfter() (buf []byte) {
+	for _, s := range t.sorted {
+		buf = wire.AppendUints(buf, s.reportsAfter)
+	}
+	return buf
+}
+
+func (t *Table) loadReportsAfter(d *wire.Decoder) {
+	for _, s := range t.sorted {
+		s.reportsAfter = d.Uint()
 	}
 }

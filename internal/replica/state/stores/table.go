@@ -102,6 +102,8 @@ type store struct {
 	status
 	// mapCheck is from its last report. It is replaced, never changed.
 	mapCheck *quarryv1.MapCheck
+	// reportsAfter is from there too, from version 9.
+	reportsAfter uint64
 }
 
 // New returns an empty table.
@@ -204,7 +206,7 @@ func (t *Table) list(s *store) *quarryv1.Store {
 	listed := s.toProto(s.heard.Load())
 	listed.Unowned, listed.SilentMillis, listed.Down, listed.Unaccounted = !s.proven, t.silence(s), t.isDown(s), t.mapForgot
 	listed.SwapsPeers, listed.Awaited, listed.Restored = s.swapsPeers, s.awaited && !s.removed, t.gate.restored
-	listed.MapCheck, listed.FindsTenants = s.mapCheck, s.findsTenants
+	listed.MapCheck, listed.FindsTenants, listed.ReportsAfter = s.mapCheck, s.findsTenants, s.reportsAfter
 	listed.CapacityBytes, listed.AvailableBytes = s.capacity, s.room()
 	// A process that died before its first report leaves a store whose silence still means that it is lost.
 	listed.TakesOrders = s.takesOrders || s.tookOrders && t.silence(s) > wire.TwoStoreReports(t.Count()).Milliseconds()
