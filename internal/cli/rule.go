@@ -164,7 +164,7 @@ func judgeRegions(ctx context.Context, c *client.Client, rules []placement.Rule)
 		if err != nil {
 			return nil, err
 		}
-		if span.IsGap() {
+		if span.IsGap() || span.Unconfirmed() {
 			continue
 		}
 		breaches := judge.Breaches(&span.Region)

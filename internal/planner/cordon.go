@@ -22,8 +22,15 @@ const noticeTime = 2 * time.Second
 // itself must then find its regions there. With trustMap it does without that.
 // If no planner is running, it moves the leaders itself.
 func AwaitCordon(ctx context.Context, c *client.Client, store uint64, trustMap bool, waiting func(what string)) error {
-	w := &cordonWait{store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}, freshAfter: map[uint64]int64{}}
+	w := newCordonWait(store, trustMap)
 	return await(ctx, waiting, func() (string, error) { return w.look(ctx, c) })
+}
+
+func newCordonWait(store uint64, trustMap bool) *cordonWait {
+	return &cordonWait{
+		store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime),
+		heard: map[uint64]time.Time{}, words: map[uint64]int{}, began: map[uint64]int64{}, freshAfter: map[uint64]int64{},
+	}
 }
 
 // cordonWait is what has been seen while waiting for one store.
@@ -34,10 +41,10 @@ type cordonWait struct {
 	// counting is set by the first look that begins after noticed.
 	noticed  time.Time
 	counting bool
-	// words counts how often each store's time in heard has changed since that look. beganMillis is the latest time that it found.
-	heard       map[uint64]time.Time
-	words       map[uint64]int
-	beganMillis int64
+	// words counts how often each store's time in heard has changed since that look. began has the times that it found.
+	heard map[uint64]time.Time
+	words map[uint64]int
+	began map[uint64]int64
 	// noticedAt is a log position from that look. freshAfter has, for each store that has since had answers to all its reports
 	// from before that, a time after which whatever the map has heard from it was made later.
 	noticedAt  uint64
@@ -131,7 +138,7 @@ func errUnchecked(cause string) error {
 func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 	for _, s := range stores {
 		if !w.counting {
-			w.beganMillis = max(w.beganMillis, s.Heard.UnixMilli())
+			w.began[s.ID] = s.Heard.UnixMilli()
 		} else if !s.Heard.Equal(w.heard[s.ID]) {
 			w.words[s.ID]++
 		}
@@ -192,7 +199,7 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 	if w.counting && w.byID[span.Leader].ReportsAfter != 0 && w.freshAfter[span.Leader] == 0 {
 		return fmt.Sprintf("store %d's earlier heartbeats to arrive", span.Leader)
 	}
-	if !w.counting || span.HeardMillis <= max(w.beganMillis, w.freshAfter[span.Leader]) {
+	if !w.counting || span.HeardMillis <= max(w.began[span.Leader], w.freshAfter[span.Leader]) {
 		return "the next heartbeats of its regions"
 	}
 	if o := w.underWay[span.ID]; o != nil && o.Step().Kind == client.RemovePeer && slices.Contains(left, o.Step().Store) && 2*(len(left)-1) <= len(span.Peers)-1 {

@@ -145,6 +145,17 @@ func (k *trio) speakFor(id uint64, reportsAfter func() uint64) {
 	})
 }
 
+// Store 4 was last heard before the replicas' clocks were set back.
+func TestACordonDoesNotWaitForTheTimeOfADeadStore(t *testing.T) {
+	w, now := newCordonWait(3, true), time.UnixMilli(1_000_000)
+	w.note([]client.Store{{ID: 1, Heard: now}, {ID: 2, Heard: now}, {ID: 3, Heard: now, Cordoned: true}, {ID: 4, Heard: now.Add(time.Hour), Down: true}}, nil)
+	w.counting = true
+	span := region.Span{Region: region.Region{ID: 1, Leader: 1, Peers: []uint64{1, 2, 3}}, HeardMillis: now.UnixMilli()}
+	require.Contains(t, w.awaitedBy(&span), "next heartbeats")
+	span.HeardMillis++
+	require.Empty(t, w.awaitedBy(&span))
+}
+
 func TestACordonWaitsForALeadersWordOnAPeerThatHasJustLostIt(t *testing.T) {
 	k := newTrio(t)
 	require.NoError(t, k.client.CordonStore(t.Context(), 3))

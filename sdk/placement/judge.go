@@ -65,12 +65,13 @@ func NewJudge(rules []Rule, labels map[uint64]map[string]string) *Judge {
 	return j
 }
 
-// Breaches says how a region breaks the rule of its first key. It counts every peer, healthy or not.
+// Breaches says how a region breaks the rule of its first key. It counts every peer, healthy or not, but one on a removed store
+// makes up no number.
 func (j *Judge) Breaches(r *region.Region) (found Breach) {
 	first, end := j.Index.Find(r.Range)
 	rule := &j.Index[first]
 	for i, breaks := range [...]bool{
-		len(r.Peers) < rule.Peers,
+		j.countPresent(r.Peers) < rule.Peers,
 		len(r.Peers) > rule.Peers && rule.Peers != 0,
 		len(rule.Require) > 0 && slices.ContainsFunc(r.Peers, func(peer uint64) bool { return !rule.Require.Matches(j.labels[peer]) }),
 		len(rule.Spread) > 0 && j.isCrowded(first, r.Peers),
@@ -84,6 +85,15 @@ func (j *Judge) Breaches(r *region.Region) (found Breach) {
 		}
 	}
 	return found
+}
+
+func (j *Judge) countPresent(peers []uint64) (count int) {
+	for _, peer := range peers {
+		if _, present := j.places[peer]; present {
+			count++
+		}
+	}
+	return count
 }
 
 func (j *Judge) isCrowded(piece int, peers []uint64) bool {

@@ -68,6 +68,7 @@ func TestBreaches(t *testing.T) {
 		{"a", "f", []uint64{1, 2, 3}, Crowded},
 		{"g", "", []uint64{4}, 0},
 		{"f", "g", []uint64{1, 2}, TooFewPeers | Crowded},
+		{"f", "g", []uint64{1, 3, 9}, TooFewPeers | WrongStore},
 		{"f", "g", []uint64{3, 1, 2, 5}, TooManyPeers | WrongLeader},
 		{"f", "g", []uint64{1, 3, 4}, WrongStore},
 		{"e", "f0", []uint64{1, 3, 4}, Straddles},

@@ -50,6 +50,17 @@ func TestRecoverReadsASurvivorWhoseIdentityIsDamaged(t *testing.T) {
 	harness.RequireSample(t, dir, true, harness.SampleRegions)
 }
 
+func TestBackupsThatWereAppendedToEachOtherAreRefused(t *testing.T) {
+	for _, sample := range []string{"v5-30a1359", "v8-53a99d6f"} {
+		one, err := os.ReadFile(filepath.Join(harness.FormatsDir, sample, "backup"))
+		require.NoError(t, err)
+		two, dir := filepath.Join(t.TempDir(), "backups"), filepath.Join(t.TempDir(), "data")
+		require.NoError(t, os.WriteFile(two, append(one, one...), 0o600))
+		harness.Fails(t, "give the newest by itself", "restore", two, "--data", dir)
+		require.NoDirExists(t, dir)
+	}
+}
+
 func TestSlipsInABackupsNameAreRefused(t *testing.T) {
 	_, data := harness.SampleCopy(t)
 	for path, cause := range map[string]string{

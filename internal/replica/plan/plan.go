@@ -20,7 +20,7 @@ type Answer struct {
 	Store uint64
 	// KeepsClaims says that it has the only copy of what it owns. Otherwise Claims are copies, of which no plan picks one.
 	KeepsClaims bool
-	// Draining keeps it from being granted keys that it has no spare of.
+	// Draining, which a cordon sets too, keeps it from being granted keys that it has no spare of.
 	Draining bool
 	// Gone says that it was removed before a restore, so that others may have taken its keys over.
 	Gone bool

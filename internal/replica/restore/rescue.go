@@ -13,6 +13,7 @@ package restore
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -46,14 +47,27 @@ func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Backups of format 5 go on with a block that has the clock of the machine that took them.
-	if _, err := buffered.Peek(1); !errors.Is(err, io.EOF) {
-		if err := blockfile.Copy(io.Discard, buffered, new(struct{})); err != nil {
-			rescued.Close()
-			return nil, err
-		}
+	if err := checkEnd(buffered, rescued.state.Version()); err != nil {
+		rescued.Close()
+		return nil, err
 	}
 	return rescued, nil
+}
+
+// checkEnd refuses whatever follows a backup, since that may be a later one.
+func checkEnd(rest *bufio.Reader, version state.Version) error {
+	_, err := rest.Peek(1)
+	// Backups of format 5 go on with a block that has the clock of the machine that took them.
+	if err == nil && version <= state.Version5 {
+		if err := blockfile.Copy(io.Discard, rest, new(struct{})); err != nil {
+			return err
+		}
+		_, err = rest.Peek(1)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return cmp.Or(err, errors.New("more follows the end of the backup, as when several were appended to one file or pipe: give the newest by itself"))
 }
 
 // ReadSurvivor loads everything in a stopped replica's data folder, committed or not. The rest is as for consensus.Salvage.

@@ -183,7 +183,7 @@ func (s *Surveyor) answers(view state.SurveyView) (answers []plan.Answer) {
 			return nil
 		}
 		_, gone := slices.BinarySearch(view.Gone, member.ID)
-		answers = append(answers, plan.Answer{Store: member.ID, KeepsClaims: member.KeepsClaims, Draining: member.Draining, Gone: gone, Plan: l.plan, Claims: l.claims, Leaderless: l.leaderless, Swapping: l.swapping})
+		answers = append(answers, plan.Answer{Store: member.ID, KeepsClaims: member.KeepsClaims, Draining: member.Draining || member.Cordoned, Gone: gone, Plan: l.plan, Claims: l.claims, Leaderless: l.leaderless, Swapping: l.swapping})
 	}
 	return answers
 }

@@ -131,6 +131,16 @@ func TestAGrantComesAfterAllThatALostStoreCanHaveUsed(t *testing.T) {
 	require.Greater(t, c.allocate(state.AllocateTimestamps), lostBefore)
 }
 
+func TestLostKeysGoToNoCordonedStore(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	c.do(state.CordonStore, &quarryv1.CordonStoreRequest{Store: 2})
+	s := c.begin()
+	c.answer(s, []region.Region{{ID: 1, Range: region.Range{End: []byte("m")}, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}})
+	c.finish(s)
+	_, granted := c.part(1)
+	require.Len(t, granted, 1, "store 2 has fewer regions, but may be about to stop")
+}
+
 func TestAClaimReturnsOnlyIfNobodyCanHaveTakenIt(t *testing.T) {
 	giveUp := func(c *cluster, store uint64) {
 		c.tick(30)

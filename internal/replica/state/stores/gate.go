@@ -116,8 +116,8 @@ func (t *Table) AdoptClaims() { t.adopted = true }
 type Member struct {
 	ID uint64
 	// Registration changes with its process. It is 0 if the store has yet to register in a closed cluster.
-	Registration                uint64
-	KeepsClaims, Draining, Down bool
+	Registration                          uint64
+	KeepsClaims, Draining, Cordoned, Down bool
 }
 
 // Roster returns, in order, the stores that are not removed, or in a closed cluster those of them that have been named.
@@ -146,7 +146,7 @@ func (t *Table) Member(id uint64) (member Member, listed bool) {
 	case s == nil || s.awaited && t.gate.closed:
 		return Member{ID: id}, named
 	default:
-		return Member{id, s.registration, s.keepsClaims, s.draining, t.isDown(s)}, true
+		return Member{id, s.registration, s.keepsClaims, s.draining, s.cordoned, t.isDown(s)}, true
 	}
 }
 
