@@ -10,7 +10,7 @@ scrape_configs:
       cert_file: quarry-tls/tls.crt
       key_file: quarry-tls/tls.key
     static_configs:
-      - targets: [meta1.example:7480, meta2.example:7480, meta3.example:7480]
+      - targets: [meta1.example:7480, meta2.example:7480, meta3.example:7480, meta4.example:7480, meta5.example:7480]
   - job_name: quarry-feed
     scheme: https
     tls_config: *reader

@@ -14,7 +14,14 @@ spec:
           containers:
             - name: quarry
               image: quarry
-              args: [init, --timeout=10m, "meta-0.meta.$(NAMESPACE).svc:7400", "meta-1.meta.$(NAMESPACE).svc:7400", "meta-2.meta.$(NAMESPACE).svc:7400"]
+              args:
+                - init
+                - --timeout=10m
+                - meta-0.meta.$(NAMESPACE).svc:7400
+                - meta-1.meta.$(NAMESPACE).svc:7400
+                - meta-2.meta.$(NAMESPACE).svc:7400
+                - meta-3.meta.$(NAMESPACE).svc:7400
+                - meta-4.meta.$(NAMESPACE).svc:7400
               volumeMounts: [{name: tls, mountPath: /tls}]
           volumes: [{name: tls, secret: {secretName: admin-tls, defaultMode: 0440}}]
 ---

@@ -1,4 +1,4 @@
-# Three replicas in three zones, with feed servers, planners and a backup. See docs/kubernetes.md.
+# Five replicas in three zones, with feed servers, planners and a backup. See docs/kubernetes.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: quarry

@@ -13,8 +13,8 @@ kind: StatefulSet
 metadata: {name: meta}
 spec:
   serviceName: meta
-  # A pod is a member only by "quarry init" or "quarry member add".
-  replicas: 3
+  # A pod is a member only by "quarry init" or "quarry member add". Five outlast a restart beside a dead one, which three do not.
+  replicas: 5
   # No replica is ready alone, so all start at once. Updates still go one at a time, and rollout.yaml holds them while any is not ready.
   podManagementPolicy: Parallel
   selector: {matchLabels: {app: quarry-meta}}

@@ -104,11 +104,17 @@ func (k *kubelet) await(what string, done func([]pod) bool) (pods []pod) {
 	}
 }
 
-// all waits for the three replicas, two feed servers and two planners to be ready, and as wanted.
-func all(wanted func(pod) bool) func([]pod) bool {
+// all waits for the replicas, two feed servers and two planners to be ready, and as wanted.
+func all(replicas int, wanted func(pod) bool) func([]pod) bool {
 	return func(pods []pod) bool {
-		return len(pods) == 7 && !slices.ContainsFunc(pods, func(p pod) bool { return !p.isReady() || !wanted(p) })
+		return len(pods) == replicas+4 && !slices.ContainsFunc(pods, func(p pod) bool { return !p.isReady() || !wanted(p) })
 	}
+}
+
+func requireInitNames(k *kubelet, replicas int) {
+	args := k.do("get cronjob init -o jsonpath={.spec.jobTemplate.spec.template.spec.containers[0].args}")
+	require.Equal(k.t, replicas, strings.Count(args, ".svc:7400"), args)
+	require.Contains(k.t, args, fmt.Sprint("meta-", replicas-1))
 }
 
 func TestUpgradeOnKubernetesEndsByItselfAndKeepsAMajority(t *testing.T) {
@@ -129,15 +135,14 @@ func TestUpgradeOnKubernetesEndsByItselfAndKeepsAMajority(t *testing.T) {
 		k.processes[name], err = c.StartFeed()
 		require.NoError(t, err)
 	}
-	apply := func(project string) {
-		k.do("apply --validate=strict --warnings-as-errors -k " + project + "/deploy/kubernetes")
-	}
-	apply(old)
-	k.await("the last release runs", all(pod.isOld))
+	apply := func(folder string) { k.do("apply --validate=strict --warnings-as-errors -k " + folder) }
+	apply(old + "/deploy/kubernetes")
+	k.await("the last release runs", all(3, pod.isOld))
 	load := c.StartLoad()
 
-	apply(today)
-	upgraded := k.await("every pod is upgraded", all(func(p pod) bool { return !p.isOld() }))
+	apply(today + "/deploy/kubernetes-three")
+	requireInitNames(k, 3)
+	upgraded := k.await("every pod is upgraded", all(3, func(p pod) bool { return !p.isOld() }))
 	awaitVersion(c, state.Newest)
 	for _, p := range upgraded {
 		require.Contains(t, p.Spec.Containers[0].VolumeMounts, struct{ MountPath string }{"/tmp"}, p.Metadata.Name)
@@ -159,11 +164,27 @@ func TestUpgradeOnKubernetesEndsByItselfAndKeepsAMajority(t *testing.T) {
 	load.WaitForProgress()
 
 	k.broken = ""
-	k.await("the rollout goes on", all(func(p pod) bool {
+	k.await("the rollout goes on", all(3, func(p pod) bool {
 		return !strings.HasPrefix(p.Metadata.Name, "meta") || !slices.ContainsFunc(upgraded, func(before pod) bool { return before.Metadata == p.Metadata })
 	}))
 	load.WaitForProgress()
-	load.Finish(c, c.Endpoints()...)
+
+	// The cluster grows to five. The apply changes no pod's settings, so nothing restarts.
+	var added []*localcluster.Process
+	for _, name := range []string{"meta-3", "meta-4"} {
+		added = append(added, c.StartSpare())
+		k.processes[name] = added[len(added)-1]
+		k.stop(name)
+	}
+	apply(today + "/deploy/kubernetes")
+	requireInitNames(k, 5)
+	k.await("the new pods run", func([]pod) bool { return k.running["meta-3"] != "" && k.running["meta-4"] != "" })
+	for _, p := range added {
+		c.Quarry("member", "add", p.Addr)
+	}
+	k.await("five replicas are ready", all(5, func(p pod) bool { return !p.isOld() }))
+	load.WaitForProgress()
+	load.Finish(c, c.MemberAddresses()...)
 
 	// A restore scales the replicas to none.
 	k.do("scale statefulset/meta --replicas=0")
