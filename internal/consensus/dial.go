@@ -115,7 +115,7 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 	}
 	c := newPeerConn(ctx, conn)
 	if h.Purpose == forMessages || h.Purpose == forSnapshot {
-		// A blank machine counts from its first greeting, so none may be from before the machine was there.
+		// A blank machine of v0.8.0 counts from its first greeting, so none may be from before the machine was there.
 		h.Greeting = n.greeting(h.To)
 	}
 	h.Version, h.Newest = protocolVersion, n.config.NewestVersion
@@ -123,6 +123,9 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 	err = c.say(opHello, h)
 	if err == nil {
 		r, err = c.awaitReply(timeout)
+	}
+	if r.Incarnation != 0 && h.Purpose == forMessages {
+		n.notify(func() { n.core.Hear(h.To, r.Incarnation) })
 	}
 	if r.Cluster == h.Cluster && h.Purpose == forMessages {
 		n.notify(func() { n.core.Meet(r.Side) })

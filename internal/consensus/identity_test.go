@@ -16,7 +16,7 @@ func TestAnEmptyReplicaWithAnIDOnTrialCanBeAdded(t *testing.T) {
 	leader, id := c.leader(), c.followers()[0].node.Status().ID
 	var outdated core.Greeting
 	leader.node.notify(func() { outdated = leader.node.core.Greeting(id) })
-	outdated.Pulse = nil // As from v0.7.0, whose first greeting is believed.
+	outdated.Pulse, outdated.Heard = nil, nil // As from a new cluster of v0.8.0, whose first greeting is believed.
 	var err error
 	added.node.notify(func() { err = added.node.core.Handshake(outdated) })
 	require.NoError(t, err)

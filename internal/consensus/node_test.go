@@ -376,7 +376,7 @@ func TestAnEmptyReplicaThatWasTakenForARemovedMemberCanBeAdded(t *testing.T) {
 	leader, reused := c.leader(), c.followers()[0]
 	var outdated core.Greeting
 	leader.node.notify(func() { outdated = leader.node.core.Greeting(reused.node.Status().ID) })
-	outdated.Pulse = nil // As from v0.7.0, whose first greeting is believed.
+	outdated.Pulse, outdated.Heard = nil, nil // As from a new cluster of v0.8.0, whose first greeting is believed.
 	require.NoError(t, leader.node.RemoveMember(t.Context(), outdated.To))
 	_, err := leader.node.AddMember(t.Context(), reused.address, false)
 	require.ErrorContains(t, err, "is not empty")

@@ -28,3 +28,13 @@ Another model tried to break the argument, on paper. It holds for a snapshot of 
 ## Since v0.8.0
 
 The voters no longer [grow from one](../consensus/member-file.md#a-machine-that-is-put-back-or-emptied-whole), so no such copy is of the same cluster. `TestTheOnlyVoterTakesNoOther` shows it. A copy from before v0.7.0 grew a cluster must be destroyed.
+
+## The copies that v0.7.0 left
+
+Those still served beside their cluster. The twin that "must serve" is now given up for them too. **A lone voter waits for a vouch while its state is below cluster version 8,** unless this release founded it.
+From that version no release can grow it, and the first write raises it there, so the vouch is needed once.
+
+- **Tried.** On paper, waiting 0.6 s for a greeting: it leaves the copy whose cluster is out of reach, and slows every start of a cluster of one.
+- **Cost.** One vouch when a cluster of one is upgraded from v0.7.0 or earlier, or from a v0.8.0 that never took a write. One more field in the identity file.
+- **Left.** A snapshot that has the old program on it runs that program. No later release can change what it does.
+- **Test.** `TestUpgradeHasAMachineFromBeforeItsClusterGrewWait`, `TestUpgradeAsksALoneVoterForOneVouchAtMost`.

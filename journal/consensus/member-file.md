@@ -70,7 +70,7 @@ A cluster was new while its replica knew of no commit. But a commit index is sav
 At first one greeting from a replica that knew a leader was enough. A model acting as tester froze the leader, replaced a member, put another back, and thawed the leader beside a blank machine: the old members served without a confirmed write, in three runs of three.
 So the greeting now has its sender's clock, and when it sent its last read request that a majority confirmed. A blank machine waits for one that was sent after the first greeting it got, which no freeze can fake. A bound on the age would not hold for a suspended machine, whose clock stops. Greetings from v0.7.0 lack this, and are believed.
 `TestALeaderThatWasFrozenRevivesNoMembership`, written afterwards, searches freezes among three and five voters. It finds that rule safe, and both a known leader and a bound on the age unsafe.
-It also needs a greeting to be no older than the machine that gets it. The code made it before dialling, so a leader frozen in a dial could still pass. It is now made once the connection is open. A relay that holds a connection for a later machine would still undo that.
+It also needs a greeting to be no older than the machine that gets it. The code made it before dialling, so a leader frozen in a dial could still pass. It is now made once the connection is open. A relay that held a connection for a later machine [still undid that](../bugs/KN6-relay.md).
 Two blank machines of four now need `quarry recover`, where v0.7.0 refilled them.
 A learner that v0.7.0 left joining a lone voter gets no vote. A cluster that has already grown keeps the checks for a lone voter's file.
 

@@ -114,9 +114,12 @@ func RequireSample(t *testing.T, dir string, found bool, want []region.Region) *
 	t.Cleanup(started.Close)
 	replica, err := started.StartSpareReplica()
 	require.NoError(t, err)
-	c := (&Rig{Cluster: started, T: t}).NewClient(replica.Addr)
+	rig := &Rig{Cluster: started, T: t}
+	c := rig.NewClient(replica.Addr)
 	if found {
 		Succeeds(t, "init", replica.Addr)
+	} else {
+		rig.AwaitLoneVoter(replica)
 	}
 	var got []region.Region
 	for _, span := range WholeMap(t, c) {

@@ -33,3 +33,17 @@ func (c *Rig) VouchFor(waiting ...*localcluster.Process) {
 	}
 	c.AwaitServing(waiting...)
 }
+
+// AwaitLoneVoter waits until a cluster's only voter serves. It takes the upgrade's step for one that v0.7.0 or earlier left.
+func (c *Rig) AwaitLoneVoter(p *localcluster.Process) {
+	c.T.Helper()
+	direct := c.NewClient(p.Addr)
+	defer direct.Close()
+	require.Eventually(c.T, func() bool {
+		status, _ := direct.Status(c.T.Context(), p.Addr)
+		if strings.Contains(status.GetReason(), "last wrote under v0.7.0") {
+			_, _ = direct.Vouch(c.T.Context(), p.Addr) // It may only have been slow to read its log.
+		}
+		return status.GetServing()
+	}, Patience, 10*time.Millisecond)
+}

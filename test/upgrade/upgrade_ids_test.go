@@ -39,6 +39,9 @@ func switchTo(c *harness.Rig, binary string, replicas ...*localcluster.Process) 
 		p.Stop()
 		p.SetBinary(binary)
 		require.NoError(c.T, p.Start())
+		if len(c.Replicas) == 1 {
+			c.AwaitLoneVoter(p)
+		}
 		c.Quarry("status", "--wait", harness.Patience.String())
 	}
 }

@@ -32,6 +32,7 @@ func TestUpgradeLetsAPlannerRepairBeforeItCanSaveItsNumberOfPeers(t *testing.T) 
 	c.Replicas[0].Stop()
 	c.Replicas[0].SetBinary(current)
 	require.NoError(t, c.Replicas[0].Start())
+	c.AwaitLoneVoter(c.Replicas[0])
 	o.Await("the default rule", func() bool {
 		saved, _ = c.Client.Placement(t.Context())
 		return len(saved.Rules) > 0

@@ -47,6 +47,7 @@ func TestUpgradeAGroupOfSinksLosesNothingAsTheOldOnesStop(t *testing.T) {
 				p.SetBinary(harness.Binary)
 				require.NoError(t, p.Start())
 			}
+			c.AwaitLoneVoter(c.Replicas[0])
 			c.WaitHealthy()
 
 			var truth []region.Change

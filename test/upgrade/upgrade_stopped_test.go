@@ -72,6 +72,9 @@ func restartAll(c *harness.Rig, binary string, only ...*localcluster.Process) {
 		p.SetBinary(binary)
 		require.NoError(c.T, p.Start())
 	}
+	if len(c.Replicas) == 1 {
+		c.AwaitLoneVoter(c.Replicas[0])
+	}
 }
 
 func numbered(id uint64) region.Region {

@@ -25,6 +25,8 @@ type failureDetector struct {
 type silence struct {
 	term  uint64
 	since int
+	// led says that this replica was the leader.
+	led bool
 }
 
 // responsive reports whether a replica has lately answered this leader. See also livenessCheck.
@@ -40,7 +42,7 @@ func (d *failureDetector) checkLeader() (alive bool) {
 	if d.clock.since(last) < d.timeout.ticks()*3/4 {
 		return true
 	}
-	d.timedOut = silence{d.raft.state.Term, last}
+	d.timedOut = silence{term: d.raft.state.Term, since: last}
 	return false
 }
 
@@ -50,7 +52,7 @@ func (d *failureDetector) checkQuorum(m Membership) (alive bool) {
 	if d.clock.since(d.lastHeard[d.raft.id]) <= limit || m.hasMajority(d.responsive) {
 		return true
 	}
-	d.timedOut = silence{d.raft.state.Term, d.clock.now - limit}
+	d.timedOut = silence{term: d.raft.state.Term, since: d.clock.now - limit, led: true}
 	return false
 }
 
@@ -117,6 +119,9 @@ func (d *failureDetector) measureVote() {
 
 func (d *failureDetector) observeNewLeader() {
 	d.measureVote()
+	if d.raft.isLeader() && d.timedOut.led {
+		d.endSilence() // Its pre-votes may have overtaken the heartbeats whose late answers would have shown that.
+	}
 	clear(d.lastHeard)
 	if d.raft.isLeader() {
 		d.lastHeard[d.raft.id] = d.clock.now

@@ -42,7 +42,7 @@ func (c *Core) Found(id uint64, addresses []string) error {
 	if err := c.saveFoundingSnapshot(header); err != nil {
 		return err
 	}
-	if err := c.join(identity{Cluster: header.Cluster, ID: id, Follows: c.memberFile.record.Load().Cluster, Founding: true}); err != nil {
+	if err := c.join(identity{Cluster: header.Cluster, ID: id, Follows: c.memberFile.record.Load().Cluster, Founding: true, NeverGrows: true}); err != nil {
 		return err
 	}
 	return removeAll(c.config.Folder, []string{seedFile})

@@ -13,15 +13,20 @@ type Greeting struct {
 	Membership        Membership
 	// Empty says that the dialler holds no state, so it only repeats what it was told.
 	Empty bool `json:",omitempty"`
-	// Live says that its cluster is new, or that it knows a leader. An earlier release never says so.
+	// Live says that its cluster is new, or that it knows a leader.
 	Live bool `json:",omitempty"`
-	// Pulse goes with a Live that rests on a leader, from cluster version 8.
+	// Pulse goes with a Live that rests on a leader.
 	Pulse *Pulse `json:",omitempty"`
+	// Heard is the incarnation that last replied to the dialler as replica To. A greeting that names the process which
+	// gets it was made in that one's time, however long a relay has held it. v0.8.0 leaves it out.
+	Heard *uint64 `json:",omitempty"`
 	Side
 }
 
 // Pulse shows how fresh a replica's knowledge of a leader is. One that has been frozen still knows a leader that is long gone.
 type Pulse struct {
+	// Incarnation is the process whose clock this is.
+	Incarnation uint64 `json:",omitempty"`
 	// Now is its clock, and ConfirmedAt when it sent the last request that a leader answered with a majority behind it.
 	Now, ConfirmedAt int
 }
@@ -32,13 +37,16 @@ func (c *Core) Greeting(to uint64) Greeting {
 	isNew := snapshot.Term <= foundingTerm && c.raft.log.last.Index <= snapshot.Index
 	g := Greeting{
 		Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest,
-		Empty: snapshot.Index == 0, Live: isNew || c.raft.hasLeader(), Side: c.Side(),
+		Empty: snapshot.Index == 0, Live: isNew || c.raft.hasLeader(), Side: c.Side(), Heard: new(c.heard[to]),
 	}
 	if g.Live && !isNew {
-		g.Pulse = &Pulse{Now: c.clock.now, ConfirmedAt: c.reads.confirmedAt}
+		g.Pulse = &Pulse{Incarnation: c.incarnation, Now: c.clock.now, ConfirmedAt: c.reads.confirmedAt}
 	}
 	return g
 }
+
+// Hear follows each reply to a greeting, even one that refuses it.
+func (c *Core) Hear(id, incarnation uint64) { c.heard[id] = incarnation }
 
 // Greeter returns the member that a greeting claims to come from, by the newest membership that has it.
 func (c *Core) Greeter(g Greeting) (Member, bool) {
@@ -109,23 +117,36 @@ func (c *Core) checkOffer(g Greeting) error {
 	return nil
 }
 
+// isRecent reports whether a greeting was made after this process had started.
+func (c *Core) isRecent(g Greeting) bool { return g.Heard == nil || *g.Heard == c.incarnation }
+
 // noteFirstPulse keeps, on an empty replica, the earliest clock that each dialler has shown it.
 func (c *Core) noteFirstPulse(g Greeting) {
-	from := dialler{g.Cluster, g.From}
-	if first, known := c.firstPulses[from]; g.Pulse != nil && c.isEmpty() && (!known || g.Pulse.Now < first) {
-		c.firstPulses[from] = g.Pulse.Now
+	if g.Pulse == nil || !c.isEmpty() || !c.isRecent(g) {
+		return
+	}
+	if first, known := c.firstPulses[diallerOf(g)]; !known || g.Pulse.Now < first {
+		c.firstPulses[diallerOf(g)] = g.Pulse.Now
 	}
 }
 
 func (c *Core) isEmpty() bool { return c.identity.ID == 0 || c.raft.log.last.Index == 0 }
 
-// provesLive reports whether the dialler's cluster is new, or has had a majority since it first greeted this process.
+// provesLive reports whether the dialler's cluster has been new, or has had a majority, since this process started.
 func (c *Core) provesLive(g Greeting) bool {
-	first, known := c.firstPulses[dialler{g.Cluster, g.From}]
-	return g.Live && (g.Pulse == nil || known && g.Pulse.ConfirmedAt > first)
+	if !g.Live || !c.isRecent(g) {
+		return false
+	}
+	if g.Pulse == nil {
+		return true
+	}
+	first, known := c.firstPulses[diallerOf(g)]
+	return known && g.Pulse.ConfirmedAt > first
 }
 
-type dialler struct{ cluster, id uint64 }
+type dialler struct{ cluster, id, incarnation uint64 }
+
+func diallerOf(g Greeting) dialler { return dialler{g.Cluster, g.From, g.Pulse.Incarnation} }
 
 var errNotServing = Refused("this empty replica has no member file of that cluster, and joins it only once it serves")
 

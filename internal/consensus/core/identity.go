@@ -33,6 +33,8 @@ type identity struct {
 	Unserved bool `json:",omitempty"`
 	// Founding says that the folder has the snapshot which founds its cluster, and perhaps no log yet.
 	Founding bool `json:",omitempty"`
+	// NeverGrows says that its cluster was founded by a release that gives a lone voter no other.
+	NeverGrows bool `json:",omitempty"`
 	// HasMemberFile says that a MemberFile has been kept for this folder, and MemberFile names the last.
 	HasMemberFile bool   `json:",omitempty"`
 	MemberFile    string `json:",omitempty"`
@@ -49,7 +51,7 @@ func (id identity) givenUp() bool { return id.GivenUpFor != nil || id.Aside != n
 
 // mended returns the identity of the same folder once it is whole.
 func (id identity) mended() identity {
-	return identity{Cluster: id.Cluster, ID: id.ID, Follows: id.Follows, HasMemberFile: id.HasMemberFile, MemberFile: id.MemberFile, Forks: id.Forks}
+	return identity{Cluster: id.Cluster, ID: id.ID, Follows: id.Follows, NeverGrows: id.NeverGrows, HasMemberFile: id.HasMemberFile, MemberFile: id.MemberFile, Forks: id.Forks}
 }
 
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.

@@ -131,7 +131,7 @@ var faults = []fault{
 
 func (r *replica) command(f func(*core.Core)) {
 	if p := r.process; p != nil {
-		p.whenRunning(func() { p.do(func() { f(p.core) }) })
+		p.whenRunning(func() { p.do(func() { f(p.core.(thisRelease).Core) }) })
 	}
 }
 

@@ -85,7 +85,7 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 				}
 				for _, r := range voters {
 					greeting := r.process.core.Greeting(wiped.id)
-					greeting.Membership, greeting.Live = outdated, true
+					greeting.Membership, greeting.Live, greeting.Heard = outdated, true, new(wiped.status().Incarnation)
 					wiped.command(func(c *core.Core) { w.must(c.Handshake(greeting)) })
 					r.process.greeted[greeting.To] = wiped.process
 				}
