@@ -56,12 +56,19 @@ func (n node) Stop() {
 }
 
 func startNode(t *testing.T, s storetest.Setting) (*store, error) {
+	logEntries, discardEvery := uint64(16), 200*time.Millisecond
+	if s.LongLog {
+		logEntries = 4096
+	}
+	if s.LongHistory {
+		discardEvery = time.Hour
+	}
 	return start(t.Context(), settings{
 		Config: storekit.Config{
-			ID: s.ID, Endpoints: s.Endpoints, Listen: s.Address, First: s.First, DiscardEvery: 200 * time.Millisecond,
+			ID: s.ID, Endpoints: s.Endpoints, Listen: s.Address, First: s.First, DiscardEvery: discardEvery,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("store", s.ID),
 		},
-		dir: s.Dir, http: "127.0.0.1:0", logEntries: 16, disk: s.Disk, hear: s.Hear,
+		dir: s.Dir, http: "127.0.0.1:0", logEntries: logEntries, hooks: hooks{s.Disk, s.Hear, s.Link, s.Proposing},
 	})
 }
 

@@ -33,16 +33,30 @@ func (g *group) AppendEntries(id raft.ServerID, _ raft.ServerAddress, m *raft.Ap
 	}
 	if errors.Is(err, errNoCopy) {
 		g.offerCopy(to, m.Term)
+	} else if err != nil && lastIndexOf(m) > 0 {
+		g.awaitPeer(id, m.Term)
 	}
 	return err
+}
+
+// awaitPeer returns once a peer answers again, or is no longer this leader's. The library would pause for up to 10 s after each failure.
+func (g *group) awaitPeer(id raft.ServerID, term uint64) {
+	for ticks := time.Tick(electionAfter / 10); g.ctx.Err() == nil && g.leads(term) && names(g.raft.Load().GetConfiguration().Configuration(), id); <-ticks {
+		if _, err := ask[standing](g, storeOf(id), "standing", nil); err == nil || errors.Is(err, errNoCopy) {
+			return
+		}
+	}
+}
+
+func names(peers raft.Configuration, id raft.ServerID) bool {
+	return slices.ContainsFunc(peers.Servers, func(peer raft.Server) bool { return peer.ID == id })
 }
 
 func lastIndexOf(m *raft.AppendEntriesRequest) uint64 { return m.PrevLogEntry + uint64(len(m.Entries)) }
 
 func mayRemove(m *raft.AppendEntriesRequest, id raft.ServerID) bool {
 	return slices.ContainsFunc(m.Entries, func(entry *raft.Log) bool {
-		return entry.Type == raft.LogConfiguration && entry.Index > m.LeaderCommitIndex &&
-			!slices.ContainsFunc(raft.DecodeConfiguration(entry.Data).Servers, func(peer raft.Server) bool { return peer.ID == id })
+		return entry.Type == raft.LogConfiguration && entry.Index > m.LeaderCommitIndex && !names(raft.DecodeConfiguration(entry.Data), id)
 	})
 }
 

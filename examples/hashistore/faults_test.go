@@ -39,11 +39,13 @@ func TestMain(m *testing.M) {
 	if path == "" {
 		os.Exit(m.Run())
 	}
-	log.Fatal(run(os.Args[1:], func(from uint64) {
+	hooks := noHooks()
+	hooks.hear = func(from uint64) {
 		for cut, _ := os.ReadFile(path); string(cut) == fmt.Sprint(from) || "-id="+string(cut) == os.Args[1]; cut, _ = os.ReadFile(path) {
 			time.Sleep(20 * time.Millisecond)
 		}
-	}))
+	}
+	log.Fatal(run(os.Args[1:], hooks))
 }
 
 // trial is three stores with two regions, under TLS.

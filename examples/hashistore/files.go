@@ -23,8 +23,11 @@ type files struct {
 	// BoltStore has the entries, the term and the vote.
 	*boltdb.BoltStore
 	*raft.FileSnapshotStore
-	store *store
-	dir   string
+	store interface {
+		durably(write func() error) error
+		promise(write func() error) error
+	}
+	dir string
 	// covered is the index of the newest snapshot.
 	covered atomic.Uint64
 }

@@ -27,6 +27,7 @@ func (s *store) listen() (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	listener = s.link(listener)
 	labels := map[string]string{httpLabel: listener.Addr().String()}
 	maps.Copy(labels, s.Labels)
 	s.Labels = labels

@@ -19,17 +19,18 @@ import (
 	"strings"
 	"syscall"
 
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/tlsfolder"
 )
 
 func main() {
-	if err := run(os.Args[1:], func(uint64) {}); !errors.Is(err, context.Canceled) {
+	if err := run(os.Args[1:], noHooks()); !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }
 
-func run(args []string, hear func(from uint64)) (err error) {
-	given, flags := settings{disk: func(bool) error { return nil }, hear: hear}, flag.NewFlagSet("hashistore", flag.ExitOnError)
+func run(args []string, hooks hooks) (err error) {
+	given, flags := settings{hooks: hooks}, flag.NewFlagSet("hashistore", flag.ExitOnError)
 	flags.Uint64Var(&given.ID, "id", 0, "this store's ID")
 	flags.StringVar(&given.dir, "data", "", "its data folder")
 	flags.StringVar(&given.http, "http", "127.0.0.1:0", "address for users and other stores")
@@ -37,11 +38,7 @@ func run(args []string, hear func(from uint64)) (err error) {
 	flags.BoolVar(&given.First, "first", false, "take every key, if the cluster is new")
 	flags.Uint64Var(&given.logEntries, "log-entries", 4096, "entries of a region's log between two snapshots")
 	given.Labels = map[string]string{}
-	flags.Func("label", "`NAME=VALUE`, such as zone=a; may be repeated", func(label string) error {
-		name, value, _ := strings.Cut(label, "=")
-		given.Labels[name] = value
-		return nil
-	})
+	flags.Func("label", "`NAME=VALUE`, such as zone=a; may be repeated", func(label string) error { return placement.ParseLabels(given.Labels, label) })
 	borders := flags.String("borders", "", "with -first, the keys at which regions begin, in order and with commas between")
 	endpoints := flags.String("endpoints", "127.0.0.1:7400", "addresses of replicas, with commas between")
 	credentials := flags.String("tls", "", "folder of this store's credentials")

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,9 +33,19 @@ type settings struct {
 	dir, http string
 	// logEntries is how many a snapshot follows, and how many are kept behind it.
 	logEntries uint64
-	// Tests make disks fail and cut links with these. See storetest.Setting.
-	disk func(written bool) error
-	hear func(from uint64)
+	hooks
+}
+
+// hooks are for tests to make disks fail, and to hold up messages and writes. See storetest.Setting.
+type hooks struct {
+	disk      func(written bool) error
+	hear      func(from uint64)
+	link      func(net.Listener) net.Listener
+	proposing func()
+}
+
+func noHooks() hooks {
+	return hooks{func(bool) error { return nil }, func(uint64) {}, func(l net.Listener) net.Listener { return l }, func() {}}
 }
 
 // store is a storekit.Store.
@@ -276,6 +287,7 @@ func (s *store) Drop(id uint64, _ storekit.Copy) error {
 }
 
 func (s *store) Propose(w storekit.Write) {
+	s.proposing()
 	if g, _ := s.find(w.Region); g == nil || !g.enqueue(w) {
 		s.kit.Failed(w, storekit.ErrNotLeader)
 	}

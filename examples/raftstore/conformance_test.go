@@ -56,7 +56,9 @@ func (s testedStore) Keeps(key []byte) bool {
 	return count > 0
 }
 
-func (s testedStore) Obey(ctx context.Context, order client.Order) error { return s.obey(ctx, order) }
+func (s testedStore) Obey(ctx context.Context, order client.Order) error {
+	return s.kit.Obey(ctx, order)
+}
 
 func (s testedStore) Stop() {
 	s.stop(nil)
@@ -70,9 +72,13 @@ func TestStoreConforms(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 
 	startAs := func(t *testing.T, s storetest.Setting) (*store, error) {
+		discardEvery := 200 * time.Millisecond
+		if s.LongHistory {
+			discardEvery = time.Hour
+		}
 		return start(context.WithoutCancel(t.Context()), settings{
 			id: s.ID, endpoints: strings.Join(s.Endpoints, ","), dir: s.Dir, listen: s.Address, httpAt: "127.0.0.1:0", first: s.First,
-			labels: map[string]string{}, discardEvery: 200 * time.Millisecond, aroundSync: s.Disk, beforeHearing: s.Hear,
+			labels: map[string]string{}, discardEvery: discardEvery, aroundSync: s.Disk, beforeHearing: s.Hear, aroundLinks: s.Link, beforeProposing: s.Proposing,
 		})
 	}
 	storetest.TestReplicatedNode(t, storetest.Config{

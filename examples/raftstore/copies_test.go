@@ -18,7 +18,7 @@ import (
 
 // idleStore is store 1, with some copies and no loop.
 func idleStore(t *testing.T, copies ...state) *store {
-	s := newStore(t.Context(), settings{id: 1, dir: t.TempDir()})
+	s := newStore(t.Context(), settings{id: 1, dir: t.TempDir(), beforeProposing: func() {}})
 	require.NoError(t, s.open())
 	t.Cleanup(func() {
 		if err := s.wait(); !errors.Is(err, client.ErrOldFolder) {

@@ -20,13 +20,15 @@ import (
 	"errors"
 	"flag"
 	"log"
+	"net"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"quarry.example/quarry/placement"
 )
 
 type settings struct {
@@ -35,13 +37,18 @@ type settings struct {
 	labels                                 map[string]string
 	first                                  bool
 	discardEvery                           time.Duration
-	// Tests use these to slow and fail the disk, and to cut stores off.
-	aroundSync    func(written bool) error
-	beforeHearing func(from uint64)
+	// Tests use these to slow and fail the disk, to cut stores off, and to hold up messages and writes.
+	aroundSync      func(written bool) error
+	beforeHearing   func(from uint64)
+	aroundLinks     func(net.Listener) net.Listener
+	beforeProposing func()
 }
 
 func main() {
-	s := settings{labels: map[string]string{}, discardEvery: time.Minute, aroundSync: func(bool) error { return nil }, beforeHearing: func(uint64) {}}
+	s := settings{
+		labels: map[string]string{}, discardEvery: time.Minute, aroundSync: func(bool) error { return nil }, beforeHearing: func(uint64) {},
+		aroundLinks: func(l net.Listener) net.Listener { return l }, beforeProposing: func() {},
+	}
 	flag.Uint64Var(&s.id, "id", 0, "this store's ID")
 	flag.StringVar(&s.dir, "data", "", "its data folder")
 	flag.StringVar(&s.endpoints, "endpoints", "127.0.0.1:7400", "addresses of replicas, with commas between")
@@ -49,13 +56,7 @@ func main() {
 	flag.StringVar(&s.listen, "listen", "127.0.0.1:0", "address for feed servers")
 	flag.StringVar(&s.httpAt, "http", "127.0.0.1:0", "address for users and other stores, which must be on loopback without -tls")
 	flag.BoolVar(&s.first, "first", false, "take every key, if the cluster is new")
-	flag.Func("label", "`NAME=VALUE`, such as zone=a; may be repeated", func(text string) error {
-		name, value, found := strings.Cut(text, "=")
-		if s.labels[name] = value; !found {
-			return errors.New("a label is NAME=VALUE")
-		}
-		return nil
-	})
+	flag.Func("label", "`NAME=VALUE`, such as zone=a; may be repeated", func(text string) error { return placement.ParseLabels(s.labels, text) })
 	flag.Func("capacity", "the `size` that the store may fill, such as 40GiB (default: the disk's free space)", func(text string) (err error) {
 		s.capacity, err = humanize.ParseBytes(text)
 		return err

@@ -178,6 +178,7 @@ func (s *store) read(ctx context.Context, key []byte) (region.Change, error) {
 
 // Propose checks the term in the loop, so no write needs that in its entry.
 func (q quarry) Propose(w storekit.Write) {
+	q.beforeProposing()
 	q.post(func() {
 		if g := q.groups[w.Region]; g != nil && g.serving && g.term == w.Term && g.propose(command{Write: &w.Changes[0], With: w.Changes[1:]}) == nil {
 			g.writes[w.Changes[0].Timestamp] = w
@@ -210,8 +211,6 @@ func (g *group) failWrites(err error) {
 }
 
 // Orders.
-
-func (s *store) obey(ctx context.Context, order client.Order) error { return s.kit.Obey(ctx, order) }
 
 // Obey returns once the step is proposed. Its entry takes effect only at the epoch that the region has now.
 func (q quarry) Obey(_ context.Context, step storekit.Step) error {

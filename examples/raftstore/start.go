@@ -87,6 +87,7 @@ func (s *store) listenHTTP() (net.Listener, error) {
 		return nil, err
 	}
 	s.opened = append(s.opened, func() { _ = listener.Close() })
+	listener = s.aroundLinks(listener)
 	s.labels[httpLabel] = listener.Addr().String()
 	switch ip := listener.Addr().(*net.TCPAddr).IP; {
 	case ip.IsUnspecified(), s.tls == nil && !ip.IsLoopback():

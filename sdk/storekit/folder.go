@@ -62,16 +62,17 @@ func (f *Folder) CheckJoined(cluster uint64) error {
 		"run `quarry store remove %[2]d --give-up-keys`, and start an empty folder under a new ID", client.ErrOldFolder, f.Store)
 }
 
-// raise adds a horizon. It leaves the old list as it is.
+// outdoes reports whether a horizon says all that another does.
+func (h Horizon) outdoes(other Horizon) bool {
+	return h.Before >= other.Before && h.Keys.Covers(other.Keys)
+}
+
+// raise adds a horizon, and keeps none that another outdoes, since every save writes them all. It leaves the old list as it is.
 func (f *Folder) raise(h Horizon) {
-	all := []Horizon{h}
-	for _, old := range f.Horizons {
-		if !old.Keys.Equal(h.Keys) {
-			all = append(all, old)
-		} else if old.Before >= h.Before {
-			return
-		}
+	if h.Before == 0 || slices.ContainsFunc(f.Horizons, func(old Horizon) bool { return old.outdoes(h) }) {
+		return
 	}
+	all := append(slices.DeleteFunc(slices.Clone(f.Horizons), h.outdoes), h)
 	slices.SortFunc(all, func(a, b Horizon) int { return bytes.Compare(a.Keys.Start, b.Keys.Start) })
 	f.Horizons = all
 }

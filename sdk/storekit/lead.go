@@ -29,7 +29,9 @@ type led struct {
 	// applied is the timestamp of the last write.
 	applied region.Timestamp
 
-	size     size
+	size size
+	// rest is what its last measuring would have earned.
+	rest     time.Duration
 	reported region.Report
 }
 

@@ -84,7 +84,8 @@ func (k *Kit) reportAgain(unmapped []region.Range) {
 	}
 }
 
-// measure keeps to about a tenth of the time. A read that took long may only have been held up, so none earns over a second of rest.
+// measure keeps to about a tenth of the time. A read that took long may only have been held up, so it earns over a second of rest
+// only if the region's last read was long too.
 func (k *Kit) measure() {
 	changed := map[*led]region.Region{}
 	k.mu.Lock()
@@ -101,8 +102,9 @@ func (k *Kit) measure() {
 		}
 		began := time.Now()
 		bytes, keys, err := k.sizeOf(r.Range)
-		earned += min(9*time.Since(began), time.Second)
+		rest := 9 * time.Since(began)
 		k.mu.Lock()
+		earned, l.rest = earned+min(rest, max(l.rest, time.Second)), rest
 		if err != nil {
 			l.size.fresh = false
 		} else if k.led[r.ID] == l {

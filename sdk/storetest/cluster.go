@@ -101,7 +101,7 @@ func connect(t *testing.T, endpoint string) *client.Client {
 func await(t *testing.T, what string, happened func() bool) {
 	t.Helper()
 	for began := time.Now(); !happened(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if t.Failed() || time.Since(began) > patience {
 			t.Fatalf("waited in vain until %s", what)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,17 @@ type Setting struct {
 	// Hear is for TestReplicatedNode, and must be called once a message from another store has arrived, before it is
 	// heeded. It blocks while that way is cut.
 	Hear func(from uint64)
+
+	// The rest are for TestReplicatedNode too. A node that ignores one passes the check that needs it.
+
+	// Link should wrap the listener at which the node hears other stores, beneath any TLS.
+	Link func(net.Listener) net.Listener
+	// Proposing should be called with each write that has its timestamp, before that is checked and added to a log. It may block.
+	Proposing func()
+	// LongLog asks for logs that keep thousands of entries. Otherwise they should keep under 50, so that peers need snapshots.
+	LongLog bool
+	// LongHistory asks the node not to look for history to discard once it has started.
+	LongHistory bool
 }
 
 // Config says how to run the node under test.
@@ -65,8 +77,9 @@ type Config struct {
 	FixedRegions bool
 }
 
-// TestNode runs three nodes on a cluster of their own, twice. "traffic" has writes, orders, crashes and a fence, and checks the
+// TestNode runs three nodes on a cluster of their own. "traffic" has writes, orders, crashes and a fence, and checks the
 // map and the feeds. "ownership" has a wrong report, an old folder, an outage, a restore and a fence, and checks who serves and keeps what.
+// "files" starts a node on folders that lack a file.
 func TestNode(t *testing.T, config Config) {
 	t.Run("traffic", func(t *testing.T) {
 		s := newSuite(t, config)
@@ -79,6 +92,7 @@ func TestNode(t *testing.T, config Config) {
 		s.fence(s.at(lastKey).Leader)
 	})
 	t.Run("ownership", func(t *testing.T) { newSuite(t, config).ownership() })
+	t.Run("files", func(t *testing.T) { newSuite(t, config).addStores(1).missingFiles() })
 }
 
 func newSuite(t *testing.T, config Config) *suite {
@@ -87,16 +101,26 @@ func newSuite(t *testing.T, config Config) *suite {
 	return s
 }
 
-func (s *suite) addStores(count int) {
+func (s *suite) addStores(count int) *suite {
 	for range count {
 		id := uint64(len(s.stores) + 1)
 		store := &store{Setting: Setting{ID: id, Endpoints: []string{s.endpoint}, Dir: s.TempDir(), Address: freeAddress(s.T), First: id == 1}}
-		store.Hear = func(from uint64) { s.hear(from, id) }
+		store.Hear = func(from uint64) { callIfSet(&store.pacing); s.hear(from, id) }
+		store.Link = func(listener net.Listener) net.Listener { return link{listener, &store.narrow} }
+		store.Proposing = func() { callIfSet(&store.proposing) }
+		store.LongLog, store.LongHistory = slices.Contains(s.longLogs, id), slices.Contains(s.longHistories, id)
 		s.stores = append(s.stores, store)
 		s.start(store)
 		s.Cleanup(func() { store.process.Load().Stop() })
 	}
 	s.awaitStores()
+	return s
+}
+
+func callIfSet(hook *atomic.Pointer[func()]) {
+	if call := hook.Load(); call != nil {
+		(*call)()
+	}
 }
 
 type suite struct {
@@ -110,11 +134,16 @@ type suite struct {
 	// replicated says that regions elect their leaders. cuts has a context for each cut, which ends with it.
 	replicated bool
 	cuts       sync.Map
+	// These name the stores that are to have those settings.
+	longLogs, longHistories []uint64
 }
 
 type store struct {
 	Setting
 	process atomic.Pointer[process]
+	// pacing is called before each message is heard, and proposing before each write is proposed.
+	pacing, proposing atomic.Pointer[func()]
+	narrow            atomic.Bool
 }
 
 // process is one run of a store.

@@ -80,7 +80,7 @@ func (s *suite) mustRefuse(id uint64, key, why string) {
 func (s *suite) read(ctx context.Context, id uint64, key string) (value string, served bool) {
 	if n, inspected := s.node(id).(Inspected); inspected {
 		value, err := n.Read(ctx, []byte(key))
-		return string(value), err == nil
+		return string(value), s.heed(err) == nil
 	}
 	return "", false
 }
@@ -130,9 +130,9 @@ func (s *suite) listen(after region.Timestamp, limit time.Duration) (values []st
 	return values, resolved
 }
 
-// attach returns the values of lastKey that store 1 sends to a feed server which attaches it, or none if that takes too long.
-func (s *suite) attach(after region.Timestamp, limit time.Duration) (values []string) {
-	conn, err := dial.Framed(s.Context(), s.stores[0].Address, nil, security.Store, storewire.Protocol)
+// attach returns the values of lastKey that a store sends to a feed server which attaches it, and how each part ended, or none if that takes too long.
+func (s *suite) attach(id uint64, after region.Timestamp, limit time.Duration) (values []string, outcomes []storewire.Outcome) {
+	conn, err := dial.Framed(s.Context(), s.stores[id-1].Address, nil, security.Store, storewire.Protocol)
 	must(s.T, err)
 	defer conn.Close()
 	must(s.T, conn.SetDeadline(time.Now().Add(limit)))
@@ -140,25 +140,26 @@ func (s *suite) attach(after region.Timestamp, limit time.Duration) (values []st
 		Ranges:   []storewire.Asked{{Keys: region.Range{Start: []byte(lastKey)}, Purpose: storewire.Attach, After: after}},
 		MaxBytes: storewire.MaxChangeBytes,
 	}
-	hello := storewire.AppendHello(nil, s.client.ClusterID(), 1)
+	hello := storewire.AppendHello(nil, s.client.ClusterID(), id)
 	_, err = conn.Write(wire.AppendFrame(hello, 0, storewire.OpScan, storewire.AppendScan(nil, &scan)))
 	var frame wire.Frame
 	for frames := wire.NewFrameReader(conn); err == nil && frame.Op != storewire.OpAnswer; {
 		frame, err = frames.One()
 	}
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	var answer storewire.Answer
 	must(s.T, answer.Decode(frame.Body, &scan))
 	for _, part := range answer.Parts {
+		outcomes = append(outcomes, part.Outcome)
 		changes, err := feedwire.ReadChanges(nil, part.Changes)
 		must(s.T, err)
 		for _, change := range changes {
 			values = append(values, string(change.Value))
 		}
 	}
-	return values
+	return values, outcomes
 }
 
 // openWrite has an engine show a change whose sync has not ended. It says whether the feed was seen to work meanwhile,
@@ -176,7 +177,7 @@ func (s *suite) openWrite() bool {
 	s.restartFeed()
 	values, _ := s.listen(before, 10*moment)
 	// A subscriber gets what the server was sent with the keys only if it was there first.
-	attached := s.attach(before, 10*moment)
+	attached, _ := s.attach(1, before, 10*moment)
 	if slices.Contains(values, uncommitted) || slices.Contains(attached, uncommitted) {
 		s.Fatal("a feed was sent the change of a write that was still open (obligation 10)")
 	}

@@ -18,11 +18,10 @@ import (
 // has writes and feeds through every kind of order, a leader that is cut off, and failed disks. "recovery" has a leader with no
 // majority, an old folder, an empty one, a restore, a survey and a fence.
 //
-// It does not make the races in which these go wrong, so test them yourself: a write that is proposed after its term has ended;
-// a confirmation that counts learners or old answers; a snapshot that lacks discarded history; an old folder that is let in after a restore.
+// The others each make one race or fault, in which a Raft library used as it comes may lose writes or stop. Their comments say which.
 func TestReplicatedNode(t *testing.T, config Config) {
 	t.Run("elections", func(t *testing.T) {
-		s := newReplicatedSuite(t, config, 4)
+		s := newReplicatedSuite(t, config).addPeers(4)
 		traffic := s.startTraffic()
 		s.reshapeCopies()
 		s.cutOffLeader(traffic)
@@ -33,7 +32,7 @@ func TestReplicatedNode(t *testing.T, config Config) {
 		s.awaitDrop(3)
 	})
 	t.Run("recovery", func(t *testing.T) {
-		s := newReplicatedSuite(t, config, 3)
+		s := newReplicatedSuite(t, config).addPeers(3)
 		backup := s.backUp()
 		s.split(lastKey)
 		s.commitAnywhere(firstKey)
@@ -44,15 +43,37 @@ func TestReplicatedNode(t *testing.T, config Config) {
 		s.awaitLagging(3)
 		s.fenceNow(1)
 	})
+	for _, check := range []struct {
+		name string
+		run  func(*suite)
+	}{
+		{"files", func(s *suite) { s.addStores(1).missingFiles() }},
+		{"founder", func(s *suite) { s.longLogs = []uint64{1, 2, 3}; s.addStores(3).returningFounder() }},
+		{"conflict", func(s *suite) { s.longLogs = []uint64{1, 4}; s.addPeers(4).conflictingEntries() }},
+		{"history", func(s *suite) { s.longHistories = []uint64{3}; s.addPeers(3).discardedHistory() }},
+		{"proposal", func(s *suite) { s.addPeers(3).lateProposal() }},
+		{"answers", func(s *suite) { s.addPeers(3).oldAnswers() }},
+		{"move", func(s *suite) { s.addPeers(4).missedMove() }},
+		{"disk", func(s *suite) { s.addPeers(3).hungDisk() }},
+		{"silence", func(s *suite) { s.addPeers(3).silentFollower() }},
+		{"link", func(s *suite) { s.longLogs = []uint64{1, 2, 3}; s.addPeers(3).narrowLink() }},
+	} {
+		t.Run(check.name, func(t *testing.T) { check.run(newReplicatedSuite(t, config)) })
+	}
 }
 
-func newReplicatedSuite(t *testing.T, config Config, stores int) *suite {
+func newReplicatedSuite(t *testing.T, config Config) *suite {
 	s := newSuite(t, config)
 	s.replicated = true
+	return s
+}
+
+// addPeers starts some stores, and gives every region to the first three.
+func (s *suite) addPeers(stores int) *suite {
 	s.addStores(stores)
 	// A node with fixed regions may start with several.
 	for next := ""; ; {
-		await(t, "the first regions are in the map", func() bool { return s.at(next).ID != 0 })
+		await(s.T, "the first regions are in the map", func() bool { return s.at(next).ID != 0 })
 		s.moveCopies(next, 1, 2, 3)
 		if next = string(s.at(next).Range.End); next == "" {
 			break
@@ -278,10 +299,13 @@ func copyIfSteady(to, from string) bool {
 
 func (s *suite) restoreCopies(backup string) {
 	s.restoreAndName(backup)
+	heal := s.cutOff(3)
 	for _, store := range s.stores {
 		s.start(store)
 	}
 	must(s.T, s.command("survey", "--endpoints", s.endpoint).Run())
+	s.mustNotServe(electionTime, "after a restore, a region elected a leader without a peer that had come back, which may alone have its last writes (see storekit's Store.Open)", 1, 2)
+	heal()
 	s.restartFeed()
 	s.awaitFeed()
 	if _, inspected := s.node(1).(Inspected); !inspected {

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/require"
+)
+
+func entriesOf(first uint64, sizes ...int) (entries []*raft.Log) {
+	for i, size := range sizes {
+		entries = append(entries, &raft.Log{Index: first + uint64(i), Term: 1, Data: make([]byte, size)})
+	}
+	return entries
+}
+
+func TestAPieceHasOneEntryOrFewBytes(t *testing.T) {
+	require.Len(t, firstPiece(entriesOf(1, 8<<20, 1)), 1)
+	require.Len(t, firstPiece(entriesOf(1, 1, pieceBytes-1, 1)), 2)
+	require.Len(t, firstPiece(entriesOf(1, 1, 1, 1)), 3)
+}
+
+func TestAnAppendCommitsNoMoreThanItShowsAndSkipsWhatASnapshotHas(t *testing.T) {
+	g := &group{store: new(store), ctx: t.Context(), files: new(files), calls: make(chan raft.RPC)}
+	g.files.covered.Store(11)
+	go func() {
+		rpc := <-g.calls
+		rpc.Respond(rpc.Command, nil)
+	}()
+	delivered, err := g.answerAppend(t.Context(), &raft.AppendEntriesRequest{PrevLogEntry: 9, Entries: entriesOf(10, 1, 1, 1), LeaderCommitIndex: 99})
+	require.NoError(t, err)
+	require.Equal(t, &raft.AppendEntriesRequest{Entries: entriesOf(12, 1), LeaderCommitIndex: 12}, delivered)
+}
+
+func TestAPeerLearnsOfItsRemovalOnlyOnceThatHasCommitted(t *testing.T) {
+	removal := &raft.Log{Index: 5, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(raft.Configuration{Servers: []raft.Server{serverOf(1), serverOf(2)}})}
+	m := &raft.AppendEntriesRequest{Entries: []*raft.Log{removal}, LeaderCommitIndex: 4}
+	require.True(t, mayRemove(m, serverOf(3).ID))
+	require.False(t, mayRemove(m, serverOf(2).ID))
+	m.LeaderCommitIndex++
+	require.False(t, mayRemove(m, serverOf(3).ID))
+}
