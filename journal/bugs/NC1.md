@@ -1,11 +1,15 @@
-# NC1: a planner with `--peers 3` over storenode kept its lease, and planned nothing
+# NC1: a follower's fast clock dragged timestamps along while a voter was down
 
-**Found by** a model acting as a tester, on the programs of 73591311. It came with the fix of [VR2](VR2.md).
+**Found by** a model acting as a tester, which changed the rate of a follower's clocks.
 
-**Cause.** Each plan was refused, and a running planner took that for an outage. Its standby never got a turn.
+**How it showed.** At 8% for 50 s, timestamps led the date by 4 s, with no bound. Order was kept.
 
-**Fix.** The refusal is deleted. As under a rule, such stores count one peer, and the flag's help says so.
+**Cause.** A leader that has just started lacks the time that passed since its last entry, so it takes a follower's kept time, up to the faster of two clocks that disagree. It did so for ever. A follower's monotonic clock then vouched for its own wall clock.
 
-**Cost.** None.
+**Fix.** It takes another's kept time only until a majority of the clocks has once agreed.
 
-**Test.** `TestClaimsAreDrainedUnderARuleOfSeveralPeers`.
+What stays: if the fast machine leads, or the leader starts beside it alone, two clocks disagree and each is borne out by its own past. Nothing can tell which is right until the third voter is back, which then sets the time right.
+
+**Test.** `TestAFollowerWhoseClocksRunFastDragsNoStampAlong`.
+
+**Cost.** None seen.

@@ -24,6 +24,8 @@ type Clock struct {
 	last           time.Time
 	// followed is the stamp of the last entry.
 	followed int64
+	// agreed says that a majority of the clocks has borne last out since this process began, so that it lacks no time.
+	agreed bool
 }
 
 // origin returns what a clock read when the monotonic one was at 0. It does not round: the Clock keeps the latest of many
@@ -122,9 +124,10 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 			c.last = unpassed
 		}
 		c.last = later(c.last, reached)
-		// Where the clocks disagree, a voter that has run for longer knows better.
+		c.agreed = c.agreed || unpassed.Sub(reached) <= Lateness
+		// Where the clocks disagree, a voter that has run for longer knows better. Later it could only add its own drift.
 		for _, id := range c.voters {
-			if kept, heard := c.kept[id]; heard {
+			if kept, heard := c.kept[id]; heard && !c.agreed {
 				c.last = later(c.last, slices.MinFunc([]time.Time{kept, unpassed}, time.Time.Compare))
 			}
 		}
