@@ -21,6 +21,7 @@ CREATE TABLE IF NOT EXISTS data (key BLOB PRIMARY KEY, value BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS pending (timestamp INTEGER, key BLOB, value BLOB NOT NULL, deleted INTEGER NOT NULL, PRIMARY KEY (timestamp, key));
 CREATE TABLE IF NOT EXISTS progress (writer INTEGER NOT NULL, resolved INTEGER NOT NULL, range_start BLOB, range_end BLOB);
 INSERT INTO progress SELECT 0, 0, NULL, NULL WHERE NOT EXISTS (SELECT * FROM progress);
+CREATE TABLE IF NOT EXISTS ranges (range_start BLOB, range_end BLOB);
 CREATE TABLE IF NOT EXISTS origin (cluster INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS family (cluster INTEGER PRIMARY KEY);
 DELETE FROM pending;`
@@ -51,7 +52,61 @@ type origin struct {
 	// restoredAt is not 0 if the cluster has lately been restored, which gave it a new ID. restoredFrom are its earlier ones.
 	restoredAt   region.Timestamp
 	restoredFrom []uint64
-	keys         region.Range
+	// keys reaches from the first key to the last, and ranges are those of its keys that are copied.
+	keys   region.Range
+	ranges []region.Range
+}
+
+var errOtherKeys = errors.New("this is a copy of another range, or of other prefixes: use another file, or -reseed to replace it")
+
+// adoptRanges records which keys the copy has, unless it has got as far as resolved with others.
+func (o origin) adoptRanges(ctx context.Context, tx *sql.Tx, resolved region.Timestamp) error {
+	copied, err := readRanges(ctx, tx)
+	if err != nil {
+		return err
+	}
+	if resolved != 0 && copied != nil && !slices.EqualFunc(copied, o.ranges, region.Range.Equal) {
+		return errOtherKeys
+	}
+	if _, err := tx.ExecContext(ctx, "DELETE FROM ranges"); err != nil {
+		return err
+	}
+	for _, keys := range o.ranges {
+		if _, err := tx.ExecContext(ctx, "INSERT INTO ranges VALUES (?, ?)", keys.Start, keys.End); err != nil {
+			return err
+		}
+	}
+	if resolved == 0 || copied != nil {
+		return nil
+	}
+	// A file of v0.8.0 has no record of them, so only its rows can show that they were others.
+	for i := 1; i < len(o.ranges); i++ {
+		var stray bool
+		row := tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT * FROM data WHERE key >= ? AND key < ?)", o.ranges[i-1].End, o.ranges[i].Start)
+		if err := row.Scan(&stray); err != nil {
+			return err
+		}
+		if stray {
+			return errOtherKeys
+		}
+	}
+	return nil
+}
+
+func readRanges(ctx context.Context, tx *sql.Tx) (ranges []region.Range, err error) {
+	rows, err := tx.QueryContext(ctx, "SELECT range_start, range_end FROM ranges ORDER BY rowid")
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		var keys region.Range
+		if err := rows.Scan(&keys.Start, &keys.End); err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, keys)
+	}
+	return ranges, rows.Err()
 }
 
 // adopt records where the copy comes from, unless it has got as far as resolved in a cluster that this one does not continue.
@@ -102,7 +157,10 @@ func openDatabase(ctx context.Context, path string, from origin, reseed bool) (*
 			db.resolved = 0
 		}
 		if db.resolved != 0 && !copied.Equal(from.keys) {
-			return errors.New("this is a copy of another range: use another file, or -reseed to replace it")
+			return errOtherKeys
+		}
+		if err := from.adoptRanges(ctx, tx, db.resolved); err != nil {
+			return err
 		}
 		if err := from.adopt(ctx, tx, db.resolved); err != nil {
 			return err

@@ -86,6 +86,38 @@ func TestTheCopyIsExactAtEachResolvedTimestamp(t *testing.T) {
 	require.Equal(t, map[string]string{"only": ""}, contents(t, db.sql))
 }
 
+func TestACopyGoesOnOnlyWithTheSamePrefixes(t *testing.T) {
+	of := func(prefixes string) (o origin) {
+		for _, prefix := range []byte(prefixes) {
+			o.ranges = append(o.ranges, region.Range{Start: []byte{prefix}, End: []byte{prefix + 1}})
+		}
+		return o
+	}
+	path := filepath.Join(t.TempDir(), "copy.db")
+	reopen := func(prefixes string, reseed bool) error {
+		db, err := openDatabase(t.Context(), path, of(prefixes), reseed)
+		if err != nil {
+			return err
+		}
+		defer db.close()
+		return db.write(t.Context(), client.Batch{Changes: []region.Change{{Key: []byte(prefixes[1:2]), Timestamp: 1}}, Resolved: 1})
+	}
+	require.NoError(t, reopen("az", false))
+	require.ErrorIs(t, reopen("amz", false), errOtherKeys)
+	require.NoError(t, reopen("amz", true))
+	require.ErrorIs(t, reopen("az", false), errOtherKeys)
+
+	// This leaves it as v0.8.0 wrote it.
+	db, err := openDatabase(t.Context(), path, of("amz"), false)
+	require.NoError(t, err)
+	_, err = db.sql.ExecContext(t.Context(), "DROP TABLE ranges")
+	require.NoError(t, err)
+	db.close()
+	require.ErrorIs(t, reopen("az", false), errOtherKeys)
+	require.NoError(t, reopen("amz", false))
+	require.ErrorIs(t, reopen("amnz", false), errOtherKeys)
+}
+
 // BenchmarkWrite gives the time for a thousand changes of 100 bytes, to any of a million keys.
 func BenchmarkWrite(b *testing.B) {
 	db, rng := open(b, filepath.Join(b.TempDir(), "copy.db"), false), rand.New(rand.NewPCG(1, 2))

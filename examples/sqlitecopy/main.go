@@ -80,7 +80,7 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	db, err := openDatabase(ctx, *path, origin{cluster.ClusterID(), retention.RestoredAt, restoredFrom, named.Range}, *reseed)
+	db, err := openDatabase(ctx, *path, origin{cluster.ClusterID(), retention.RestoredAt, restoredFrom, named.Range, named.Keys()}, *reseed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", *path, err)
 	}
@@ -95,7 +95,15 @@ func run(ctx context.Context) (err error) {
 	}
 	// Only the file's owner takes the subscription. Otherwise two that start together could each end the other.
 	var feed *client.Subscription
-	err = db.whileOwned(ctx, func(*sql.Tx, int64) (err error) {
+	err = db.whileOwned(ctx, func(*sql.Tx, int64) error {
+		resumed, err := cluster.ResumeSubscription(ctx, *name)
+		if err != nil {
+			return err
+		}
+		if resumed.ID != named.ID {
+			return errors.New("the subscription has just been made again, perhaps with other keys: start this again")
+		}
+		options.FencingToken = resumed.FencingToken
 		feed, err = cluster.Subscribe(ctx, options)
 		return err
 	})

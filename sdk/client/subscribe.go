@@ -213,7 +213,7 @@ func (s *Subscription) readFeed() (Batch, bool, error) {
 	batch, some, err := s.decode(s.feed, &s.parts)
 	if s.seen != nil && !contents && err == nil {
 		if batch.Changes, err = s.seen.Drop(batch.Changes, batch.Resolved); err != nil {
-			err = fmt.Errorf("too many keys have changed since the last resolved timestamp to drop repeats without a file: set TMPDIR to a folder with room: %w", err)
+			err = fmt.Errorf("too many keys have changed since the last resolved timestamp to drop repeats without a file: set TMPDIR to a folder on a sound disk with room: %w", err)
 		}
 	}
 	return batch, some, err

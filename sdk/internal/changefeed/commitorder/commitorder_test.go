@@ -91,7 +91,7 @@ func TestWhatTheFileDoesNotGiveBackIsReadAgain(t *testing.T) {
 	s, all := New(t.Context(), start, 4000), commit(rand.New(rand.NewPCG(1, 0)), 60)
 	all[30][0].Value = make([]byte, 2*runBytes)
 	s.Add(slices.Concat(all...), all[59][0].Timestamp)
-	require.NoError(t, s.spill.file.Close())
+	require.NoError(t, s.spill.file.Disk().Close())
 	for transaction, through := s.Next(); through != 0; transaction, through = s.Next() {
 		if len(transaction) > 0 {
 			require.Equal(t, all[0], transaction)
@@ -101,6 +101,32 @@ func TestWhatTheFileDoesNotGiveBackIsReadAgain(t *testing.T) {
 	after, err := s.Spent()
 	require.NoError(t, err)
 	require.Equal(t, all[0][0].Timestamp-1, after)
+}
+
+func TestNothingIsTakenFromAFileThatTheDiskHasNotKept(t *testing.T) {
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		s, all := New(t.Context(), start, 1<<20), commit(rng, 1000)
+		s.Add(slices.Concat(all...), all[len(all)-1][0].Timestamp)
+		s.spillLater()
+		page := int64(1+rng.IntN(s.spill.file.Blocks()-1)) * runBytes
+		if seed%2 == 0 {
+			require.NoError(t, s.spill.file.Disk().Truncate(page))
+		} else {
+			_, err := s.spill.file.Disk().WriteAt(make([]byte, runBytes), page)
+			require.NoError(t, err)
+		}
+		for transaction, through := s.Next(); through != 0; transaction, through = s.Next() {
+			if len(transaction) > 0 {
+				require.Equal(t, all[0], transaction)
+				all = all[1:]
+			}
+			require.Less(t, through, all[0][0].Timestamp)
+		}
+		after, err := s.Spent()
+		require.NoError(t, err)
+		require.Equal(t, all[0][0].Timestamp-1, after)
+	}
 }
 
 func TestATransactionThatCannotFitEndsTheFeedAfterAllEarlierOnes(t *testing.T) {

@@ -2,11 +2,9 @@ package commitorder
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"os"
 
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/tempfile"
@@ -14,8 +12,8 @@ import (
 )
 
 const (
-	// A spill has at most maxRuns, of maxSpillBytes in all. Each takes runBytes of memory.
-	maxRuns, maxSpillBytes, runBytes = 1024, 4 << 30, 1 << 10
+	// A spill has at most maxRuns, of maxSpillBytes in all. Each is read in blocks of runBytes.
+	maxRuns, maxSpillBytes, runBytes = 1024, 4 << 30, 4 << 10
 	// headBytes is enough of a change to show its length and timestamp.
 	headBytes = 15
 )
@@ -24,12 +22,10 @@ var errSpillFull = errors.New("the file is full")
 
 // spill keeps sorted runs of changes in a temporary file, which lasts only while there are any.
 type spill struct {
-	// The file is gone when life ends, or discard is called.
-	life    context.Context
-	discard context.CancelFunc
-	file    *os.File
-	size    int64
-	runs    []*run
+	// The file is gone when life ends.
+	life context.Context
+	file *tempfile.File
+	runs []*run
 }
 
 // run is what is left of one. next is the timestamp of its first change, and length that change's, or 0 at its end.
@@ -43,25 +39,28 @@ type run struct {
 
 // add saves changes, which are in order, as a run.
 func (s *spill) add(changes []region.Change) (err error) {
-	if len(s.runs) == maxRuns || s.size >= maxSpillBytes {
-		return errSpillFull
-	}
 	if s.file == nil {
-		if s.file, s.discard, err = tempfile.New(s.life, "quarry-transactions-"); err != nil {
+		if s.file, err = tempfile.New(s.life, "quarry-transactions-", runBytes); err != nil {
 			return err
 		}
 	}
-	from, w := s.size, bufio.NewWriter(io.NewOffsetWriter(s.file, s.size))
+	if len(s.runs) == maxRuns || s.file.Blocks() >= maxSpillBytes/runBytes {
+		return errSpillFull
+	}
+	section := s.file.Append()
+	var encoded []byte
 	for _, c := range changes {
-		encoded := feedwire.AppendChange(w.AvailableBuffer(), &c)
+		encoded = feedwire.AppendChange(encoded[:0], &c)
 		if c.Before != nil {
 			encoded = feedwire.AppendChange(encoded, &region.Change{Key: c.Key, Value: c.Before.Value, Deleted: !c.Before.Existed})
 		}
-		n, _ := w.Write(encoded) // Flush has the error.
-		s.size += int64(n)
+		section.Add(encoded)
 	}
-	r := &run{Reader: bufio.NewReaderSize(io.NewSectionReader(s.file, from, s.size-from), runBytes), paired: changes[0].Before != nil}
-	if err = cmp.Or(w.Flush(), r.peek()); err == nil {
+	if err := section.Seal(); err != nil {
+		return err
+	}
+	r := &run{Reader: bufio.NewReaderSize(section, 2*headBytes), paired: changes[0].Before != nil}
+	if err = r.peek(); err == nil {
 		s.runs = append(s.runs, r)
 	}
 	return err
@@ -69,7 +68,7 @@ func (s *spill) add(changes []region.Change) (err error) {
 
 func (s *spill) close() {
 	if s.file != nil {
-		s.discard()
+		s.file.Discard()
 	}
 	*s = spill{life: s.life}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/changefeed/tempfile"
 	"quarry.example/quarry/region"
 )
 
@@ -33,6 +34,25 @@ func TestExactlyTheRepeatsAreDroppedInBoundedMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, f.newest)
 	require.Nil(t, f.overflow.file)
+}
+
+// A page that the disk failed to take reads as zeros, or as it was before.
+func TestAFileThatTheDiskHasNotKeptLetsNoRepeatThrough(t *testing.T) {
+	for _, older := range []bool{false, true} {
+		f, page := New(t.Context(), 0), make([]byte, bucketBytes)
+		first, second := region.Change{Key: []byte("a"), Timestamp: 1}, region.Change{Key: []byte("a"), Timestamp: 2}
+		_, err := f.Drop([]region.Change{first}, 0)
+		require.NoError(t, err)
+		if older {
+			require.NoError(t, f.overflow.file.ReadBlock(0, page))
+		}
+		_, err = f.Drop([]region.Change{second}, 0)
+		require.NoError(t, err)
+		_, err = f.overflow.file.Disk().WriteAt(page, 0)
+		require.NoError(t, err)
+		_, err = f.Drop([]region.Change{second}, 0)
+		require.ErrorIs(t, err, tempfile.ErrDamaged)
+	}
 }
 
 func TestAKeyThatCannotBeKeptIsAnError(t *testing.T) {

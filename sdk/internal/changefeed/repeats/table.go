@@ -3,8 +3,6 @@ package repeats
 import (
 	"context"
 	"encoding/binary"
-	"io"
-	"os"
 	"slices"
 
 	"quarry.example/quarry/internal/changefeed/tempfile"
@@ -16,9 +14,8 @@ const slotBytes, bucketBytes = 24, 64 * slotBytes
 
 // table is a hash table in a temporary file, which lasts until all that it has is resolved.
 type table struct {
-	life    context.Context
-	discard func()
-	file    *os.File
+	life context.Context
+	file *tempfile.File
 	// buckets is a power of two, and bucket the one that was last read.
 	buckets           uint64
 	bucket            []byte
@@ -30,20 +27,22 @@ func readSlot(slot []byte) (digest, region.Timestamp) {
 	return digest{order.Uint64(slot), order.Uint64(slot[8:])}, region.Timestamp(order.Uint64(slot[16:]))
 }
 
-func (t *table) offsetOf(key digest) int64 { return int64(key[0]&(t.buckets-1)) * bucketBytes }
+func (t *table) indexOf(key digest) int { return int(key[0] & (t.buckets - 1)) }
 
 // get returns 0 for a key that it does not have.
 func (t *table) get(key digest) (region.Timestamp, error) {
 	if t.file == nil {
 		return 0, nil
 	}
-	_, err := t.file.ReadAt(t.bucket, t.offsetOf(key))
+	if err := t.file.ReadBlock(t.indexOf(key), t.bucket); err != nil {
+		return 0, err
+	}
 	for slot := range slices.Chunk(t.bucket, slotBytes) {
 		if has, ts := readSlot(slot); has == key {
-			return ts, err
+			return ts, nil
 		}
 	}
-	return 0, err
+	return 0, nil
 }
 
 // set must follow the key's get.
@@ -58,8 +57,7 @@ func (t *table) set(key digest, ts region.Timestamp) error {
 		binary.LittleEndian.PutUint64(slot[8*i:], number)
 	}
 	t.highest = max(t.highest, ts)
-	_, err := t.file.WriteAt(t.bucket, t.offsetOf(key))
-	return err
+	return t.file.WriteBlock(t.indexOf(key), t.bucket)
 }
 
 // slotFor returns the key's slot in bucket, or else one that is free, or nil.
@@ -67,7 +65,7 @@ func (t *table) slotFor(key digest) (free []byte) {
 	for slot := range slices.Chunk(t.bucket, slotBytes) {
 		if has, ts := readSlot(slot); has == key {
 			return slot
-		} else if ts <= t.resolved || t.offsetOf(has) != t.offsetOf(key) {
+		} else if ts <= t.resolved || t.indexOf(has) != t.indexOf(key) {
 			free = slot
 		}
 	}
@@ -77,19 +75,17 @@ func (t *table) slotFor(key digest) (free []byte) {
 // grow appends a copy of the file to it. Each key is then in two buckets, and its slot in the wrong one is free.
 func (t *table) grow() (err error) {
 	if t.file == nil {
-		t.file, t.discard, err = tempfile.New(t.life, "quarry-repeats-")
+		t.file, err = tempfile.New(t.life, "quarry-repeats-", bucketBytes)
 		t.buckets, t.bucket = 1, make([]byte, bucketBytes)
 		return err
 	}
-	size := int64(t.buckets) * bucketBytes
 	t.buckets *= 2
-	_, err = io.Copy(io.NewOffsetWriter(t.file, size), io.NewSectionReader(t.file, 0, size))
-	return err
+	return t.file.Double()
 }
 
 func (t *table) resolve(through region.Timestamp) {
 	if t.resolved = through; t.file != nil && through >= t.highest {
-		t.discard()
+		t.file.Discard()
 		*t = table{life: t.life}
 	}
 }
