@@ -94,9 +94,9 @@ func (s *Sink) move(ctx context.Context, now client.NamedSubscription, token uin
 	return s.Client.RenewSubscription(ctx, s.aimedHere(now.Renewal(token, s.After)))
 }
 
-// resume takes the subscription over, if it still is as it was read. That binds it to this destination, unless it has yet to be moved here.
+// resume takes the subscription over, if it still is as it was read. That binds it to this destination, unless After is yet to move it.
 func (s *Sink) resume(ctx context.Context, read client.NamedSubscription) (client.NamedSubscription, error) {
-	if !s.goesElsewhere(read) {
+	if moves, _ := s.mustMove(read); !moves {
 		read = s.aimedHere(read)
 	}
 	resumed, err := s.Client.TakeOver(ctx, read)

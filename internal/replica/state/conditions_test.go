@@ -89,6 +89,18 @@ func TestWhoeverConsumesFirstBindsASubscription(t *testing.T) {
 	}
 }
 
+func TestAFirstDestinationGetsWhatEarlierWorkersHadOfAPart(t *testing.T) {
+	l, unnamed := newLogAt(t, rules.Version8), &sharer{id: 9}
+	require.NoError(t, l.createInParts("", "a", "a", ""))
+	unnamed.renew(l)
+	require.NoError(t, l.saveFor(0, unnamed.tokens[0], l.allocate(AllocateTimestamps, 1)))
+	l.version = rules.Version9
+	require.NoError(t, l.joinFor(1, 11, "quarry"))
+	s := l.subscription("s")
+	require.Equal(t, s.GetCheckpoint(), s.GetParts()[0].GetCheckpoint())
+	require.ErrorIs(t, l.saveFor(11, unnamed.tokens[0], 0), refusal.Fenced, "its holder would go on from further ahead")
+}
+
 func TestAChangeOverThatHasExpiredChangesNothing(t *testing.T) {
 	l, w := newLog(t), &sharer{id: 1}
 	require.NoError(t, l.createInParts("", "a", "a", ""))

@@ -33,10 +33,11 @@ func (t *Table) draftConditions(request *quarryv1.SaveSubscriptionRequest, old, 
 		// That feed was left behind by another under the same token.
 		request.Subscription.HistoryExpired = false
 	}
-	if TakesOver(request) {
+	if heldPart(old, request.GetSubscription().GetFencingToken()) >= 0 {
+		// Its holder has begun at the part's own checkpoint.
 		return nil
 	}
-	return t.checkChangeOver(old, saved)
+	return t.rewindParts(old, saved)
 }
 
 // arrives says whether a save is a resume or a worker's joining.

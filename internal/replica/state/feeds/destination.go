@@ -54,7 +54,7 @@ func (t *Table) binding(s *quarryv1.Subscription) *quarryv1.Subscription {
 // subscriber has the changes.
 func (t *Table) noteBookmark(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) {
 	saved.Bookmark = old.GetBookmark()
-	if changesOver(old, saved) && saved.GetDestination() != unnamedDestination {
+	if changesOver(old, saved) {
 		saved.Bookmark = nil
 		for _, p := range saved.GetParts() {
 			p.Bookmark = nil
@@ -91,26 +91,26 @@ func namesNoDestination(name string) error {
 		"if it is a sink, upgrade it, and otherwise create another subscription for it", name)
 }
 
-// rewindParts takes every part back to the subscription's checkpoint if the destination or its format changes, since the new
-// one lacks what they had sent beyond it.
-func (t *Table) rewindParts(old, saved *quarryv1.Subscription) {
-	if !changesOver(old, saved) || region.Timestamp(saved.GetCheckpoint()) < t.Retention {
-		return
+func changesOver(old, saved *quarryv1.Subscription) bool {
+	return saved.GetDestination()%2 == 1 && (old.GetDestination() != saved.GetDestination() || otherFormat(old, saved))
+}
+
+// rewindParts takes every part back to the subscription's checkpoint when it is given a new destination or format, which lacks
+// what they had sent beyond that. It refuses if those changes are gone.
+func (t *Table) rewindParts(old, saved *quarryv1.Subscription) error {
+	if !changesOver(old, saved) {
+		return nil
 	}
 	for _, p := range saved.GetParts() {
-		p.Checkpoint, p.ContentsConsumed = saved.GetCheckpoint(), false
-	}
-}
-
-func changesOver(old, saved *quarryv1.Subscription) bool {
-	return old.GetDestination() != 0 && old.GetDestination() != saved.GetDestination() || otherFormat(old, saved)
-}
-
-// checkChangeOver refuses a new destination that could not be given all that follows the checkpoint.
-func (t *Table) checkChangeOver(old, saved *quarryv1.Subscription) error {
-	if changesOver(old, saved) && saved.GetDestination() != unnamedDestination && region.Timestamp(saved.GetCheckpoint()) < t.Retention {
-		return refusal.Expired.Because("the subscription %q cannot go to a new destination from %d, which is before the retention point %d",
-			old.GetName(), saved.GetCheckpoint(), t.Retention)
+		ahead := p.GetCheckpoint() > saved.GetCheckpoint() || p.GetContentsConsumed()
+		if ahead && region.Timestamp(saved.GetCheckpoint()) < t.Retention {
+			return refusal.Expired.Because("the subscription %q cannot go to a new destination from %d, which is before the retention point %d: give a later --after",
+				old.GetName(), saved.GetCheckpoint(), t.Retention)
+		}
+		if ahead {
+			p.Checkpoint, p.ContentsConsumed = saved.GetCheckpoint(), false
+			free(p)
+		}
 	}
 	return nil
 }

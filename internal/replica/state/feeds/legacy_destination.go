@@ -5,6 +5,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
 )
 
 // destinationV8 stands for bind at version 8, where only a save with a token gives a destination.
@@ -33,4 +34,14 @@ func raisesPart(given, old *quarryv1.Subscription) bool {
 	return slices.ContainsFunc(old.GetParts(), func(p *part) bool {
 		return p.GetFencingToken() == given.GetFencingToken() && given.GetCheckpoint() > p.GetCheckpoint()
 	})
+}
+
+// rewindPartsV8 stands for rewindParts. They keep their places at a first destination, or if the changes after the checkpoint are gone.
+func (t *Table) rewindPartsV8(old, saved *quarryv1.Subscription) {
+	if old.GetDestination() == 0 || old.GetDestination() == saved.GetDestination() || region.Timestamp(saved.GetCheckpoint()) < t.Retention {
+		return
+	}
+	for _, p := range saved.GetParts() {
+		p.Checkpoint = saved.GetCheckpoint()
+	}
 }

@@ -75,7 +75,9 @@ func (t *Table) fenceParts(s rules.Step, request *quarryv1.SaveSubscriptionReque
 	case shared && given.GetFencingToken() != 0 && request.GetResumeToken() == 0:
 		return old.GetFencingToken(), savePart(given, old, saved)
 	}
-	t.rewindParts(old, saved)
+	if s.Version == rules.Version8 {
+		t.rewindPartsV8(old, saved)
+	}
 	for _, p := range saved.GetParts() {
 		if p.Checkpoint = max(p.GetCheckpoint(), saved.GetCheckpoint()); request.GetResumeToken() != 0 {
 			saved.Workers = nil
