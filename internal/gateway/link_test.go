@@ -37,7 +37,7 @@ func silentLink(t *testing.T) (*link, net.Listener) {
 
 // forward sends a request of about this length, on a new client connection of the store's.
 func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int, to framedserver.Replier) {
-	c := &session{server: &Server{replicas: newReplicas(Config{})}, conn: new(framedserver.Conn), link: l}
+	c := &session{server: &Server{replicas: newReplicas(context.Background(), Config{})}, conn: new(framedserver.Conn), link: l}
 	c.conn.Caller, c.conn.Intake = security.Unchecked(), framedserver.NewIntake(poll.Main)
 	var encoder wire.ReportEncoder
 	encoder.Add(&region.Report{Seen: 1, Region: region.Region{Leader: store, Range: region.Range{Start: make([]byte, length)}}}, false)

@@ -56,7 +56,7 @@ func TestReportsKeepTheirOrderAroundALongOneWhilePingsPass(t *testing.T) {
 			conn.Serve(ctx, heldReplica{conn, arrivals})
 		}
 	})
-	gateway := &Server{replicas: newReplicas(Config{}), intake: framedserver.NewIntake(poll.Main)}
+	gateway := &Server{replicas: newReplicas(t.Context(), Config{}), intake: framedserver.NewIntake(poll.Main)}
 	gateway.replicas.links[replicaID{1, 1}] = dialLink(t.Context(), replica, Config{})
 	client := framed.Dial(t.Context(), framed.Target{ClusterID: 1, ID: 1, Gateway: serve(wire.GatewayProtocol, gateway.serve)}, framed.Options{})
 

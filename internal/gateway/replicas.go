@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/recall"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -29,6 +30,7 @@ type replicaID struct{ cluster, member uint64 }
 type replicas struct {
 	config  Config
 	running sync.WaitGroup
+	gate    *recall.Gate
 
 	mu    sync.Mutex
 	links map[replicaID]*link
@@ -39,8 +41,14 @@ type replicas struct {
 	revocations map[uint64]*security.RevocationReader
 }
 
-func newReplicas(config Config) *replicas {
-	return &replicas{config: config, links: map[replicaID]*link{}, named: map[string]time.Time{}, revocations: map[uint64]*security.RevocationReader{}}
+func newReplicas(life context.Context, config Config) *replicas {
+	r := &replicas{config: config, links: map[replicaID]*link{}, named: map[string]time.Time{}, revocations: map[uint64]*security.RevocationReader{}}
+	r.gate = recall.NewGate(life, config.TLS, func() (uint64, []string) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return 0, slices.Collect(maps.Keys(r.named))
+	})
+	return r
 }
 
 // start keeps the links until ctx ends. Its result waits for that.
@@ -75,7 +83,11 @@ func (r *replicas) keep(ctx context.Context, address string) {
 		// A steady period could keep in step with a CPU quota, and never meet its stops.
 		due = time.Now().Add(wire.GatewayPeriod/2 + rand.N(wire.GatewayPeriod))
 		if err == nil {
-			r.learn(ctx, l, status, r.readRevocations(ctx, l, status) == nil)
+			knowsRevoked := r.readRevocations(ctx, l, status) == nil
+			if knowsRevoked && status.GetId() != 0 && status.GetId() == status.GetLeader() && status.GetServing() {
+				r.gate.Open()
+			}
+			r.learn(ctx, l, status, knowsRevoked)
 			trouble = ""
 			continue
 		}

@@ -30,7 +30,7 @@ func TestAGatewayThatAReplicaHasNoRoomForWaitsOnOneConnection(t *testing.T) {
 		}
 	})
 	go full.Serve(t.Context())
-	r := newReplicas(Config{Endpoints: []string{full.Address()}, Advertise: "gateway:1", Logger: slog.New(slog.DiscardHandler)})
+	r := newReplicas(t.Context(), Config{Endpoints: []string{full.Address()}, Advertise: "gateway:1", Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(r.start(t.Context()))
 	first := <-refused
 	for range 3 {

@@ -17,6 +17,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/poll"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/serving/budget"
 	"quarry.example/quarry/server/internal/serving/framedserver"
@@ -44,6 +45,7 @@ type Server struct {
 	replicas *replicas
 	intake   *framedserver.Intake
 	unread   *budget.Pool
+	release  func()
 
 	clients             atomic.Int64
 	requests, overloads atomic.Uint64
@@ -67,7 +69,10 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	config.Advertise = cmp.Or(config.Advertise, listener.Address())
-	s := &Server{port: listener, replicas: newReplicas(config), intake: framedserver.NewIntake(poll.Main), unread: budget.NewPool(unreadBytes, "unread answers")}
+	life, end := context.WithCancel(context.Background())
+	s := &Server{port: listener, replicas: newReplicas(life, config), intake: framedserver.NewIntake(poll.Main), unread: budget.NewPool(unreadBytes, "unread answers")}
+	removeGate := security.SetGate(config.TLS, s.replicas.gate.Await)
+	s.release = func() { end(); removeGate() }
 	// Its own dials are few.
 	listener.KeepBack = func() int { return 0 }
 	listener.Handle(wire.GatewayProtocol, s.serve)
@@ -81,6 +86,7 @@ func (s *Server) Address() string { return s.port.Address() }
 
 // Run serves until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
+	defer s.release()
 	defer s.replicas.start(ctx)()
 	s.port.Serve(ctx)
 	return nil

@@ -22,6 +22,7 @@ func (s *Server) publishHealth(ctx context.Context) {
 }
 
 func (s *Server) setHealth(serving bool) {
+	s.current.Store(serving)
 	status := healthpb.HealthCheckResponse_NOT_SERVING
 	if serving {
 		status = healthpb.HealthCheckResponse_SERVING

@@ -4,13 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"math"
-	"strconv"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -18,13 +14,11 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/internal/wake"
-	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
-// showPatience is how long a member has to show its certificate, or its revocations. One that is down must hold nothing up.
+// showPatience is how long a member has to show its certificate. One that is down must hold nothing up.
 const showPatience = time.Second
 
 func (s clusterService) Revoke(ctx context.Context, request *quarryv1.RevokeRequest) (*quarryv1.RevokeResponse, error) {
@@ -50,7 +44,9 @@ func (s clusterService) Revoke(ctx context.Context, request *quarryv1.RevokeRequ
 }
 
 func (s clusterService) RecallRevocations(_ context.Context, request *quarryv1.RecallRevocationsRequest) (*quarryv1.RecallRevocationsResponse, error) {
-	if request.GetCertificate() == "" {
+	if s.node.Status().Applied == 0 {
+		return nil, refusal.NotReady.Because("this replica has no state yet, and so knows of no revocation")
+	} else if request.GetCertificate() == "" {
 		return &quarryv1.RecallRevocationsResponse{Page: s.state.Revocations(&quarryv1.ListRevocationsRequest{After: request.GetAfter()})}, nil
 	}
 	name, err := security.NameShown(s.tls, request)
@@ -59,14 +55,6 @@ func (s clusterService) RecallRevocations(_ context.Context, request *quarryv1.R
 		page.Revocations = append(page.Revocations, &quarryv1.Revocation{Name: name, BeforeMillis: r.GetBeforeMillis()})
 	}
 	return &quarryv1.RecallRevocationsResponse{Page: page}, err
-}
-
-// checkNotRevoked looks at a caller again, by all that this replica and the others know. The caller may have connected before it knew any of that.
-func (s *Server) checkNotRevoked(ctx context.Context) error {
-	s.enforceApplied()
-	// The caller's connection is closed as soon as its revocation is known.
-	s.recallRevocations(context.WithoutCancel(ctx))
-	return s.revocations.Check(security.PeerOf(ctx))
 }
 
 // checkSparesMembers refuses to shut out a running member. All may have one name, and the cluster would then stop.
@@ -100,54 +88,4 @@ func (s *Server) certificateAt(ctx context.Context, address string) *x509.Certif
 	}
 	defer conn.Close()
 	return conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
-}
-
-// enforceRevocations closes the connections of revoked holders, away from applying, until ctx ends.
-func (s *Server) enforceRevocations(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.state.Revoked:
-			s.enforceApplied()
-		}
-	}
-}
-
-func (s *Server) enforceApplied() {
-	_ = s.revocations.CatchUp(s.state.LastRevocation(), func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
-		return s.state.Revocations(request), nil
-	})
-}
-
-// recallUntilServing asks the other members for revocations while this one's own state may be far behind: it is loading, or its folder is old.
-func (s *Server) recallUntilServing(ctx context.Context) {
-	for more := true; more && s.node.Phase() != consensus.Serving; more = wake.Sleep(ctx, showPatience) {
-		s.recallRevocations(ctx)
-	}
-}
-
-// recallRevocations passes over a member that does not answer in time.
-func (s *Server) recallRevocations(ctx context.Context) {
-	node := s.node.Status()
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, wire.ClusterHeader, strconv.FormatUint(node.ClusterID, 10)), showPatience)
-	defer cancel()
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	for _, m := range node.Members {
-		if m.ID == node.ID || s.tls == nil {
-			continue
-		}
-		asking.Go(func() {
-			conn, err := dial.GRPC(s.detours.address(m.ID, m.Address, false), s.tls, security.Replica)
-			if err != nil {
-				return
-			}
-			defer conn.Close()
-			_ = s.revocations.CatchUp(math.MaxUint64, func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
-				known, err := quarryv1.NewClusterServiceClient(conn).RecallRevocations(ctx, &quarryv1.RecallRevocationsRequest{After: request.GetAfter()})
-				return known.GetPage(), err
-			})
-		})
-	}
 }

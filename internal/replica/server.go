@@ -76,6 +76,9 @@ type Server struct {
 	censuses censuses
 	// revocations are those that it has applied, or that other members have.
 	revocations security.RevocationReader
+	gate        gate
+	// current says that the last check of health found it to serve.
+	current atomic.Bool
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// newFeedServer is signalled when one that has yet to hear of any shards renews its lease.
@@ -113,6 +116,7 @@ func Open(config Config) (*Server, error) {
 		return nil, errors.Join(err, s.port.Close())
 	}
 	s.opened.Store(s.node)
+	s.shutGate()
 	s.writes.Bind(s.node)
 	s.state.Map.PostponeIndex(s.node.Replaying)
 	s.state.Map.IsNews = s.node.IsNews
@@ -140,6 +144,9 @@ func Open(config Config) (*Server, error) {
 			if errors.Is(err, refusal.ErrRevoked) {
 				consensus.RefusePeer(ctx, conn, err)
 			}
+			return
+		}
+		if s.gate.informed.await(ctx) != nil || s.revocations.Check(caller) != nil {
 			return
 		}
 		budget.ClientOf(ctx).Exempt()
@@ -178,6 +185,7 @@ func (s *Server) Join(ctx context.Context, r consensus.Replacement) error { retu
 // After consensus.ErrReopen the caller must open and run it again.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.state.Map.Close()
+	defer s.gate.remove()
 	var running sync.WaitGroup
 	defer running.Wait()
 	// The port outlives ctx, because the handover needs it.
@@ -196,7 +204,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.surveyor.Run(serving) })
 	running.Go(func() { s.door.OpenIfVouched(serving) })
 	running.Go(func() { s.enforceRevocations(serving) })
-	running.Go(func() { s.recallUntilServing(serving) })
+	running.Go(func() { s.keepRecalling(serving) })
 	running.Go(func() { s.spaceCollections(serving) })
 	return s.node.Run(ctx)
 }

@@ -113,7 +113,6 @@ func New(config Config) (*Client, error) {
 	c.life, c.stop = context.WithCancelCause(context.Background())
 	c.pool = newPool(c.life, config, c.writes.highest.Load)
 	c.revocations = newRevocationWatch(c)
-	c.pool.onRevocation = c.revocations.hear
 	newLane := func(kind laneKind) *lane {
 		kind.timeout = config.Timeout
 		return c.pool.newLane(c.life, kind)
@@ -129,6 +128,7 @@ func New(config Config) (*Client, error) {
 // Close ends every call, watch and Reporter of the client.
 func (c *Client) Close() {
 	c.stop(ErrClosed)
+	c.revocations.removeGate()
 	c.grpc.close()
 }
 

@@ -35,8 +35,8 @@ type pool struct {
 	// seen returns the highest log position that the client has been told of. Replicas hold an operator's vouching against it.
 	seen       func() uint64
 	firstWrite sync.Once
-	// onRevocation is given the number of the cluster's last revocation, in each status that has one. It must not wait.
-	onRevocation func(number uint64)
+	// onStatus is given each status of the cluster's. It must not wait.
+	onStatus func(*quarryv1.StatusResponse)
 
 	mu      sync.Mutex
 	state   *topology.State
@@ -258,8 +258,8 @@ func (s *statusCall) Answered(from *framed.Conn, body []byte, err error) {
 	s.pool.step(func(now time.Time) {
 		if l := s.pool.links[s.ask.Way]; l != nil && l.Conn == from {
 			s.pool.state.Answered(s.ask, status, err, now)
-			if status.GetLastRevocation() != 0 && status.GetClusterId() == s.pool.state.ClusterID() {
-				s.pool.onRevocation(status.GetLastRevocation())
+			if status.GetClusterId() != 0 && status.GetClusterId() == s.pool.state.ClusterID() && s.pool.onStatus != nil {
+				s.pool.onStatus(status)
 			}
 		}
 	})

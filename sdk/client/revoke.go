@@ -67,11 +67,16 @@ func (c *Client) Revocations(ctx context.Context) (all []Revocation, _ error) {
 }
 
 // LearnRevocationOf is for a server with a limited certificate, which may not read the revoked names. If a caller's
-// chain has been revoked, the process shuts it out from now on. Any other server knows that already, and asks nothing.
+// chain has been revoked, the process shuts it out from now on. Listeners that have the client's certificate do this by themselves.
 func (c *Client) LearnRevocationOf(ctx context.Context, chain []*x509.Certificate) error {
 	if security.OwnLimits(c.config.TLS) == nil {
 		return nil
 	}
+	return c.askAbout(ctx, chain)
+}
+
+// askAbout puts the revocation of a chain's name in force, if there is one.
+func (c *Client) askAbout(ctx context.Context, chain []*x509.Certificate) error {
 	known, err := unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.RecallRevocations, security.Show(chain))
 	security.Enforce(c.config.TLS, known.GetPage().GetRevocations())
 	return err

@@ -107,8 +107,9 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 func (s *Server) ServeTLS(ctx context.Context, conn net.Conn, state tls.ConnectionState) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	security.OnDistrust(ctx, security.AcceptedUnder(&state), &state, stop)
-	s.serve(ctx, conn, mayCapture(conn, security.Verified(&state)))
+	config := security.AcceptedUnder(&state)
+	security.OnDistrust(ctx, config, &state, stop)
+	s.serve(ctx, conn, mayCapture(conn, security.Admit(ctx, config, &state, helloTimeout)))
 }
 
 // ServeInsecure is ServeConn with no check of the caller, who can then read every change.

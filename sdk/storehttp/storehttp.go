@@ -22,8 +22,8 @@ var errDistrusted = &refusal.Error{
 // With TLS, GET and HEAD take the role store, subscriber, feed or admin, and other methods store or admin. Either way it
 // refuses pages from another origin, and requests for any host but an IP address, localhost or ownHost.
 func Guard(config *tls.Config, ownHost string, next http.Handler) http.Handler {
-	read := security.GuardHTTP(security.OpReadKeys, ownHost, config != nil, next)
-	write := security.GuardHTTP(security.OpWriteKeys, ownHost, config != nil, next)
+	read := security.GuardHTTP(security.OpReadKeys, ownHost, config, next)
+	write := security.GuardHTTP(security.OpWriteKeys, ownHost, config, next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, distrust := context.WithCancel(r.Context())
 		defer distrust()

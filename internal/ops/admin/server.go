@@ -24,7 +24,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
 
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/serving/port"
@@ -61,8 +60,6 @@ type Server struct {
 	metrics  *prometheus.Registry
 	// running has an element for each JSON request in progress.
 	running chan struct{}
-	// sinksCluster is asked about each caller of a sink, whose certificate may be a tenant's.
-	sinksCluster *client.Client
 	// release frees what the routes hold.
 	release func()
 }
@@ -101,16 +98,7 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 
 func (s *Server) handle(pattern, operation string, handler http.Handler) {
 	host, _, _ := net.SplitHostPort(s.config.Listen)
-	guarded := security.GuardHTTP(operation, host, s.config.TLS != nil, handler)
-	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if s.sinksCluster != nil && r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
-			// Like any server that reaches no replica, it then goes by what it knows.
-			ctx, cancel := context.WithTimeout(r.Context(), askTimeout)
-			_ = s.sinksCluster.LearnRevocationOf(ctx, r.TLS.PeerCertificates)
-			cancel()
-		}
-		guarded.ServeHTTP(w, r)
-	})
+	s.routes.Handle(pattern, security.GuardHTTP(operation, host, s.config.TLS, handler))
 }
 
 // ofOwnKeys refuses a caller that is limited to fewer keys than this process is.

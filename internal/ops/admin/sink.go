@@ -12,7 +12,6 @@ func ListenSink(config Config, of *sink.Sink) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.sinksCluster = of.Client
 	s.metrics.MustRegister(collector(func(_ context.Context, m *meter) error {
 		now := of.Stats()
 		m.counter("sink_changes_total", now.Changes, "Changes given to the destination.")

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bufio"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
@@ -23,6 +25,15 @@ func (m *Machine) Revocations(request *quarryv1.ListRevocationsRequest) *quarryv
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.revocations.Page(request.GetAfter())
+}
+
+// RevocationsIn reads all of them from the start of a snapshot, and leaves the machine as it is.
+func (m *Machine) RevocationsIn(snapshot *bufio.Reader) ([]*quarryv1.Revocation, error) {
+	t, err := readTables(snapshot, m.Map)
+	if err != nil {
+		return nil, err
+	}
+	return t.revocations.All(), nil
 }
 
 // RevocationOf returns a name's, which must not be changed, or nil.

@@ -112,7 +112,7 @@ func TestCheckListen(t *testing.T) {
 }
 
 func TestGuardHTTP(t *testing.T) {
-	guarded := security.GuardHTTP(security.OpRead, "meta.example", false, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	guarded := security.GuardHTTP(security.OpRead, "meta.example", nil, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	for _, test := range []struct {
 		url, header, value string
 		want               int
@@ -159,7 +159,7 @@ func TestAnUnknownCallerMayDoNothing(t *testing.T) {
 
 	// net/http leaves Request.TLS nil on a wrapped TLS connection.
 	response := httptest.NewRecorder()
-	security.GuardHTTP(security.OpRead, "", true, http.NotFoundHandler()).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://127.0.0.1/", nil))
+	security.GuardHTTP(security.OpRead, "", new(tls.Config), http.NotFoundHandler()).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://127.0.0.1/", nil))
 	require.Equal(t, http.StatusForbidden, response.Code)
 }
 

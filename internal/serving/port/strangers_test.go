@@ -28,7 +28,7 @@ func serveWeb(t *testing.T, lobbyBytes int, hints <-chan string) (address string
 	server, err := port.ListenWeb("127.0.0.1:0", issue(t, signer, security.Identity{Role: security.Replica}, "127.0.0.1"))
 	require.NoError(t, err)
 	server.Lobby = &accept.Lobby{Bytes: lobbyBytes}
-	handler := security.GuardHTTP(security.OpRead, "", true, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := security.GuardHTTP(security.OpRead, "", new(tls.Config), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/watch" {
 			_ = http.NewResponseController(w).Flush()
 			_, _ = io.WriteString(w, <-hints)

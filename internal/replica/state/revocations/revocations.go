@@ -77,6 +77,9 @@ func (t *Table) put(r *quarryv1.Revocation) {
 	t.byName[r.GetName()] = r
 }
 
+// All returns them in the order of their numbers.
+func (t *Table) All() []*quarryv1.Revocation { return t.byNumber.Values() }
+
 // Last returns the number of the last revocation, or 0.
 func (t *Table) Last() uint64 {
 	number, _, _ := t.byNumber.Max()
@@ -101,7 +104,7 @@ func (t *Table) Sections() []rules.Section {
 }
 
 func (t *Table) capture() func() []byte {
-	all := t.byNumber.Values()
+	all := t.All()
 	return func() []byte {
 		buf, _ := rules.AppendRecords(nil, all) // Each name has been decoded, so it is UTF-8.
 		return buf

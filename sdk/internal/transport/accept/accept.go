@@ -23,6 +23,9 @@ import (
 const (
 	// helloTimeout is how long a new connection has to finish TLS and name its protocol.
 	helloTimeout = 10 * time.Second
+	// gatePatience is how long it waits for the process to learn of revocations. After that its calls are told why they must
+	// wait, and it is closed once a new one would get in.
+	gatePatience = 500 * time.Millisecond
 	// acceptPause is the wait after a failed accept, which usually means no file descriptors.
 	acceptPause = 50 * time.Millisecond
 )
@@ -83,7 +86,7 @@ func (l *Listener) Address() string {
 // protocol is four bytes, of which the last is by convention a version. Call it before Serve.
 func (l *Listener) Handle(protocol string, handler Handler) { l.handlers[protocol] = handler }
 
-// HandleAll is Handle for a port with one protocol, which its connections do not name.
+// HandleAll is Handle for a port that speaks only HTTP. Its probes must not wait at the gate, so security.GuardHTTP has each request do that.
 func (l *Listener) HandleAll(handler Handler) { l.all = handler }
 
 // Close releases a port that will never Serve.
@@ -159,7 +162,18 @@ func (l *Listener) identify(open context.Context, raw net.Conn) (net.Conn, secur
 		}
 		return nil, security.Identity{}, err
 	}
-	return secured, security.Verified(new(secured.ConnectionState())), nil
+	state := secured.ConnectionState()
+	if l.all != nil {
+		return secured, security.Verified(&state), nil
+	}
+	caller := security.Admit(open, l.tls, &state, gatePatience)
+	if caller.Unvetted() {
+		go func() {
+			_ = security.AwaitGate(open, l.tls, &state) // It fails only once the connection has ended.
+			_ = raw.Close()
+		}()
+	}
+	return secured, caller, nil
 }
 
 // shakeHands computes only in its turn.

@@ -1,23 +1,31 @@
 package security
 
 import (
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"quarry.example/quarry/internal/transport/refusal"
 )
 
+// httpGatePatience is longer than a connection's, since most who call over HTTP do not try again.
+const httpGatePatience = 5 * time.Second
+
 // GuardHTTP serves only callers that may perform operation, and nothing to a page from another
-// origin. Unless the listener is secured with TLS, it also refuses requests for a host name other
+// origin. If the listener has no TLS config, it also refuses requests for a host name other
 // than localhost and ownHost: a page could have pointed its own name at this server. The
 // request's context names the caller, for PeerOf.
-func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.Handler {
+func GuardHTTP(operation, ownHost string, config *tls.Config, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller, wrongHost := Verified(r.TLS), error(nil)
-		if !secured {
+		caller, wrongHost := Admit(r.Context(), config, r.TLS, httpGatePatience), error(nil)
+		if config == nil {
 			caller, wrongHost = Unchecked(), CheckHost(r, ownHost)
+		} else if caller.Unvetted() {
+			http.Error(w, caller.unvetted.Error(), http.StatusServiceUnavailable)
+			return
 		}
 		for _, err := range []error{wrongHost, checkOrigin(r), caller.May(operation)} {
 			if err != nil {

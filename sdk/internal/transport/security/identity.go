@@ -3,9 +3,9 @@
 // becomes of each for a certificate that is limited to some keys.
 //
 // Every listener must pass its address to CheckListen. It then establishes each caller's Identity:
-// Verified with TLS, or Unchecked if it was configured without. A handler gets that from PeerOf and
-// calls Identity.May, and Identity.SpeaksFor before it accepts a store's word. A dialler passes its
-// TLS config through Expect, and its connection to OnDistrust.
+// Admit with TLS, or Unchecked if it was configured without. Whatever tells the process of revocations calls SetGate.
+// A handler gets the caller from PeerOf and calls Identity.May, and Identity.SpeaksFor before it accepts a store's word.
+// A dialler passes its TLS config through Expect, and its connection to OnDistrust.
 package security
 
 import (
@@ -82,6 +82,8 @@ type Identity struct {
 	unchecked bool
 	// revoked says why the holder has no role.
 	revoked bool
+	// unvetted, if set, is the other reason for that: the process does not know yet whether it is revoked.
+	unvetted *refusal.Error
 }
 
 // A certificate names its role in a URI, such as quarry://reader or quarry://store/7.

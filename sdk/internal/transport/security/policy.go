@@ -110,7 +110,9 @@ func (id Identity) May(operation string) error {
 		}
 		return nil
 	}
-	if id.revoked {
+	if id.unvetted != nil {
+		return id.unvetted
+	} else if id.revoked {
 		return refusal.Revoked(id.name)
 	}
 	if !slices.Contains(allowed, Admin) {

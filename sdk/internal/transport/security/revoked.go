@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -94,6 +95,21 @@ func (l *revocations) watch(r *reliance) (forget func()) {
 			delete(l.open, name)
 		}
 	}
+}
+
+// OpenChains returns the chain of each certificate at the other end of a connection that has config's certificate at this one.
+func OpenChains(config *tls.Config) [][]*x509.Certificate {
+	revoked.mu.RLock()
+	defer revoked.mu.RUnlock()
+	chains := map[string][]*x509.Certificate{}
+	for _, open := range revoked.open {
+		for r := range open {
+			if bytes.Equal(gateKey(r.config), gateKey(config)) {
+				chains[string(r.chains[0][0].Signature)] = r.chains[0]
+			}
+		}
+	}
+	return slices.Collect(maps.Values(chains))
 }
 
 func describeRevoked(name string) string {

@@ -1,0 +1,10 @@
+package consensus
+
+import (
+	"bufio"
+
+	"quarry.example/quarry/server/internal/consensus/core"
+)
+
+// ReadSeed gives read the state of a replica whose Status is Seeded, which the application is given only after Init. It precedes Run.
+func (n *Node) ReadSeed(read func(*bufio.Reader) error) error { return core.ReadSeed(n.folder, read) }

@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"crypto/x509"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/recall"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/consensus/core"
+)
+
+// recallEvery is how often a replica that does not follow the log asks the others for revocations.
+const recallEvery = time.Second
+
+// gate keeps callers waiting while a replica that has started learns who is revoked. It needs no majority, and no other member.
+type gate struct {
+	// loaded is passed once it knows all that its folder has. Other replicas may then ask it, or each would wait for the others' answers.
+	loaded latch
+	// informed is passed once it has also asked the other members. A majority of them stands in for a folder that is slow to load.
+	informed latch
+	// saved is the position up to which the folder's log was known to be committed.
+	saved  uint64
+	remove func()
+}
+
+type latch struct {
+	passed context.Context
+	pass   context.CancelFunc
+	// why is said to those who give up waiting.
+	why string
+}
+
+func newLatch(why string) (l latch) {
+	l.passed, l.pass = context.WithCancel(context.Background())
+	l.why = why
+	return l
+}
+
+func (l *latch) await(ctx context.Context) error {
+	select {
+	case <-l.passed.Done():
+	case <-ctx.Done():
+	}
+	if l.passed.Err() == nil {
+		return errors.New(l.why)
+	}
+	return nil
+}
+
+// shutGate precedes Run.
+func (s *Server) shutGate() {
+	g, node := &s.gate, s.node.Status()
+	g.loaded, g.informed, g.saved = newLatch("it is loading its data folder"), newLatch("it is asking the other replicas"), node.Commit
+	if s.tls == nil {
+		g.loaded.pass()
+		g.informed.pass()
+	} else if node.Seeded {
+		s.enforceSeed()
+	}
+	g.remove = security.SetGate(s.tls, func(ctx context.Context, chain []*x509.Certificate) error {
+		if err := g.loaded.await(ctx); err != nil || security.IdentityIn(chain[0]).Role == security.Replica {
+			return err
+		}
+		return g.informed.await(ctx)
+	})
+}
+
+// enforceSeed reads the revocations in restored state, which is applied only once a cluster has been founded on it.
+func (s *Server) enforceSeed() {
+	err := s.node.ReadSeed(func(seed *bufio.Reader) error {
+		all, err := s.state.RevocationsIn(seed)
+		security.Enforce(s.tls, all)
+		return err
+	})
+	if err != nil {
+		s.logger.Error("cannot read the restored state, so no cluster can be founded on it: restore again into an empty folder", "error", err)
+		s.gate.saved, s.gate.loaded.why = math.MaxUint64, "its restored state cannot be read: "+err.Error()
+	}
+}
+
+// enforceRevocations closes the connections of revoked holders, away from applying, until ctx ends.
+func (s *Server) enforceRevocations(ctx context.Context) {
+	for s.node.Status().Applied < s.gate.saved && wake.Sleep(ctx, core.TickInterval) {
+	}
+	for ctx.Err() == nil {
+		s.enforceApplied()
+		s.gate.loaded.pass()
+		select {
+		case <-ctx.Done():
+		case <-s.state.Revoked:
+		}
+	}
+}
+
+func (s *Server) enforceApplied() {
+	_ = s.revocations.CatchUp(s.state.LastRevocation(), func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+		return s.state.Revocations(request), nil
+	})
+}
+
+// keepRecalling asks the other members whenever this one's own state may be behind: it is loading, its folder is old, its
+// disk hangs, or the leader cannot reach it.
+func (s *Server) keepRecalling(ctx context.Context) {
+	for g := &s.gate; g.informed.passed.Err() == nil && ctx.Err() == nil; {
+		if loaded := s.recallRevocations(ctx); loaded {
+			g.informed.pass()
+		}
+	}
+	for s.tls != nil && wake.Sleep(ctx, recallEvery) {
+		if !s.current.Load() {
+			s.recallRevocations(ctx)
+		}
+	}
+}
+
+// recallRevocations waits briefly for each member, and for this one's folder, which it says has been loaded or not.
+// It opens the gate as soon as a majority of the voters has been heard.
+func (s *Server) recallRevocations(ctx context.Context) (loaded bool) {
+	node := s.node.Status()
+	voters := slices.DeleteFunc(slices.Clone(node.Members), func(m consensus.Member) bool { return m.Learner })
+	var heard atomic.Int64
+	hear := func(id uint64) {
+		if !slices.ContainsFunc(voters, func(m consensus.Member) bool { return m.ID == id }) {
+			return
+		}
+		if count := heard.Add(1); int(2*count) > len(voters) {
+			s.gate.loaded.pass()
+			s.gate.informed.pass()
+		}
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, m := range node.Members {
+		if m.ID == node.ID || s.tls == nil {
+			continue
+		}
+		asking.Go(func() {
+			err := recall.From(ctx, s.detours.address(m.ID, m.Address, false), node.ClusterID, &s.revocations)
+			if err == nil {
+				hear(m.ID)
+			}
+		})
+	}
+	loading, cancel := context.WithTimeout(ctx, recallEvery)
+	defer cancel()
+	if loaded = s.gate.loaded.await(loading) == nil; loaded {
+		hear(node.ID)
+	}
+	return loaded
+}
+
+// checkNotRevoked looks at a caller again, by all that this replica and the others know. The caller may have connected before it knew any of that.
+func (s *Server) checkNotRevoked(ctx context.Context) error {
+	s.enforceApplied()
+	// The caller's connection is closed as soon as its revocation is known.
+	s.recallRevocations(context.WithoutCancel(ctx))
+	return s.revocations.Check(security.PeerOf(ctx))
+}
