@@ -86,7 +86,7 @@ func (c *certsCmd) Run(env *Env) error {
 		return err
 	}
 	if old != nil && *security.IdentityIn(old).URI() != *holder.URI() {
-		defer fmt.Fprintf(env.Stderr, "The certificate that it replaces keeps its own rights, in every copy and open connection, until you run: quarry certs revoke %s --keep %s\n",
+		defer fmt.Fprintf(env.Stderr, "The certificate that it replaces keeps its own rights, in every copy, until you run: quarry certs revoke %s --keep %s\n",
 			shellWord(old.Subject.CommonName), shellWord(c.Folder))
 	}
 	for _, prefix := range c.Prefix {

@@ -65,7 +65,7 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		}
 		err = cmd.serve(ctx, env, feed, func(ctx context.Context, config admin.Config) (*admin.Server, error) {
 			config.Server = feed.ListenAddress()
-			return admin.ListenFeed(ctx, config, host)
+			return admin.ListenFeed(ctx, config, feed, host)
 		})
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -58,18 +57,25 @@ func (cmd *revokeCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	dir, held := cmd.folderNearby(env)
 	return cmd.withClient(env, func(c *client.Client) error {
 		inForce, err := c.Revoke(ctx, request)
 		if err != nil {
 			return err
 		}
-		if cmd.Keep != "" && inForce.Before.After(request.Before) {
+		switch survives := held != nil && !security.Issued(held).Before(inForce.Before); {
+		case cmd.Keep != "" && inForce.Before.After(request.Before):
 			return fmt.Errorf("--keep: the certificate in %s had been revoked already, with the earlier ones: issue a new one", cmd.Keep)
-		}
-		dir, held := cmd.folderNearby(env)
-		if held != nil && held.Subject.CommonName != inForce.Name {
+		case held != nil && held.Subject.CommonName != inForce.Name:
 			return fmt.Errorf("the name %q is revoked, but the certificate in %s is named %q, and still works: to shut that out, run this again with its path",
 				inForce.Name, dir, held.Subject.CommonName)
+		case survives && cmd.Keep != "":
+			return fmt.Errorf("the certificate in %s still works, since by its issuer's clock it is no older than the one in %s: run this again without --keep", dir, cmd.Keep)
+		case survives:
+			// Its issuer's clock was ahead.
+			if inForce, err = c.Revoke(ctx, client.Revocation{Name: inForce.Name, Before: security.Issued(held).Add(time.Millisecond)}); err != nil {
+				return fmt.Errorf("earlier certificates are revoked, but not the one in %s, whose issuer's clock said %s: %w", dir, issuedText(security.Issued(held)), err)
+			}
 		}
 		return env.Print(revocationJSON(&inForce), func(w io.Writer) {
 			fmt.Fprintf(w, "Revoked every certificate named %s that was issued before %s. Later ones work.\n", text(inForce.Name), issuedText(inForce.Before))
@@ -77,19 +83,26 @@ func (cmd *revokeCmd) Run(ctx context.Context, env *Env) error {
 			case cmd.Keep != "":
 				fmt.Fprintf(w, "The one in %s, issued %v ago, still works. If that is the one that has leaked, renew it and run this again.\n", cmd.Keep, (-ahead).Round(time.Second))
 			case ahead > 0:
-				fmt.Fprintf(w, "This machine's clock is behind the cluster's, so wait %v before you issue one here.\n", ahead.Round(time.Second))
+				fmt.Fprintf(w, "This machine's clock is behind the cluster's or the issuer's, so wait %v before you issue one here.\n", ahead.Round(time.Second))
 			}
 			if dir == "" {
-				fmt.Fprintln(w, "No folder nearby has a certificate of that name, so check the spelling: the cluster does not know which names were issued.")
+				fmt.Fprintln(w, "No folder nearby has a certificate of that name, so check the spelling: the cluster does not know which names were issued. "+
+					"If the issuer's clock may have been ahead, run this again with the path of the certificate's folder.")
 			}
 		})
 	})
 }
 
-// folderNearby returns the folder that the name most likely stands for, if any. Its certificate is nil if the user has named a folder.
+// folderNearby returns the folder that the name most likely stands for, if any, and its certificate unless that is to be kept.
 func (cmd *revokeCmd) folderNearby(env *Env) (dir string, held *x509.Certificate) {
-	if cmd.Keep != "" || cmd.namesFolder() {
-		return cmp.Or(cmd.Keep, cmd.Name), nil
+	if cmd.Keep != "" && !cmd.namesFolder() {
+		return cmd.Keep, nil
+	} else if cmd.namesFolder() {
+		held, _ = authority.ReadCertificate(cmd.Name) // request has read it.
+		if kept, err := authority.ReadCertificate(cmd.Keep); cmd.Keep != "" && err == nil && kept.Equal(held) {
+			held = nil
+		}
+		return cmd.Name, held
 	}
 	for _, parent := range []string{filepath.Dir(env.TLSDir), "certs", "."} {
 		path := filepath.Join(parent, cmd.Name)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -51,8 +53,10 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	defer c.Client.Grow(-callBytes)
 	x = limited{exchange: x, op: op}
 	if op.stream != nil {
+		audit := auditedCall{server: c.server, op: op}
+		audit.begin(ctx)
 		err := op.stream(ctx, c, x)
-		c.server.audit(ctx, op, nil, nil, err)
+		audit.end(ctx, nil, err)
 		return err
 	}
 	request, free, err := c.receive(ctx, x, time.Now().Add(reading.Patience))
@@ -82,13 +86,17 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 
 func (c *caller) keepResponse(ctx context.Context, op *operation, request []byte, x exchange) error {
 	var answer []byte
-	response, err := c.server.writes.Once(ctx, op.method, op.call, request)
+	audit := auditedCall{server: c.server, op: op, request: request}
+	response, err := c.server.writes.Once(ctx, op.method, func(ctx context.Context, request []byte) (proto.Message, error) {
+		audit.begin(ctx)
+		return op.call(ctx, request)
+	}, request)
 	if err == nil {
 		answer, err = reading.Append(nil, response)
 	} else {
 		err = security.PeerOf(ctx).Limits.ScreenRefusal(err)
 	}
-	c.server.audit(ctx, op, request, answer, err)
+	audit.end(ctx, answer, err)
 	if err == nil {
 		x.Keep(answer)
 	}

@@ -55,7 +55,10 @@ func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarry
 }
 
 func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
-	var err error
+	err := security.PeerOf(ctx).CheckAgency(request, s.state.RevocationOf)
+	if err != nil {
+		return nil, err
+	}
 	if request.Caller, err = security.PeerOf(ctx).OwnerName(); err != nil {
 		return nil, err
 	}

@@ -77,6 +77,7 @@ type Server struct {
 	// revocations are those that it has applied, or that other members have.
 	revocations security.RevocationReader
 	gate        gate
+	consumers   loggedConsumers
 	// current says that the last check of health found it to serve.
 	current atomic.Bool
 	// opened is node, for the connections that it dials while it is being opened.

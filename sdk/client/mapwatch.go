@@ -25,7 +25,7 @@ var errWatchOnLeader = refusal.Unavailable.Because("the replica leads, and a fol
 type MapWatch struct {
 	// After is the Position of the last update applied. Zero asks for the whole map first.
 	After uint64
-	// Recovery is that update's too. If it is no longer the cluster's, the watch starts with Clear.
+	// Recovery is that update's too. If it no longer holds, the watch starts with Clear.
 	Recovery uint64
 	// ChangesOnly leaves out the map as it stands: the watch starts from now, and after falling
 	// too far behind gets Clear and nothing else.
@@ -40,8 +40,8 @@ type MapUpdate struct {
 	// With ChangesOnly that holds for an update that raises it. A cache wants news at once and looks up what it lacks, so
 	// it gets many changes in several updates, of which those before the last repeat the old Position.
 	Position uint64
-	// Recovery names an earlier release's last forced recovery, which may have used positions again, or is 0. Keep it
-	// with Position.
+	// Recovery stands for what else the copy depends on: the prefixes of the client's certificate, and an earlier release's
+	// last forced recovery. Keep it with Position.
 	Recovery uint64
 	// Clear says to forget everything learnt so far.
 	Clear   bool

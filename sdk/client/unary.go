@@ -27,6 +27,7 @@ import (
 // that owes answers is pinged, as seldom as gRPC allows, in case its far end has vanished.
 var grpcOptions = []grpc.DialOption{
 	grpc.WithIdleTimeout(3 * time.Second),
+	grpc.WithUnaryInterceptor(security.KeepToPrincipal),
 	grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: framed.DeadAfter}),
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,7 @@ const checkEvery = time.Second
 // Follow is Load for a program that runs for long. Given its result, packages client and storefeed,
 // and any listener, make each handshake with what the folder holds by then. The two packages close
 // their connections, dialled or accepted, once it no longer trusts the authority of the other end.
-// Other code that dials sees only the first credentials.
+// They dial again if its certificate has other prefixes or stores, or another name. Other code that dials sees only the first credentials.
 //
 // A listener of the program's own gets them through GetConfigForClient. Any other setting may be
 // changed, on the result or on a Clone, and holds as it would with Load. For other authorities,
@@ -34,7 +35,7 @@ func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, 
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{dir: dir, logger: logger, seen: found}
+	f := &follower{dir: dir, logger: logger, seen: found, firstPool: credentials.Pool}
 	f.adopt(found, credentials)
 	f.expiry.logIfDue(logger, dir)
 	config := newConfig(credentials)
@@ -47,6 +48,8 @@ func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, 
 type follower struct {
 	dir    string
 	logger *slog.Logger
+	// firstPool stands for the folder in every Clone of the config.
+	firstPool *x509.CertPool
 	// begun counts the looks of looking.
 	begun   atomic.Uint64
 	looking singleflight.Group
@@ -115,6 +118,7 @@ func (f *follower) renew(found files) error {
 	if err := f.current.CheckSuccessor(renewed); err != nil {
 		return err
 	}
+	security.HangUpOutdated(f.firstPool, renewed)
 	defer f.replace()
 	f.adopt(found, renewed)
 	f.logger.Info("took up new credentials", "folder", f.dir, "expires", f.expiry.of.NotAfter, "authorities", len(renewed.Authorities))

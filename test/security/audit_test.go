@@ -9,8 +9,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -125,4 +128,24 @@ func TestEachServerLogsItsDenials(t *testing.T) {
 		return counted == flood
 	})
 	awaitLines(t, gateway, `msg="denied again"`)
+}
+
+func TestACallHasALineBeforeItCanTakeEffect(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{TLS: true, Unpinned: true})
+	c.Typed("subscription create doomed")
+	leader := c.AwaitLeader()
+	for _, p := range c.Replicas {
+		if p != leader {
+			p.Pause()
+		}
+	}
+	conn, err := dial.GRPC(leader.Addr, c.TLS, security.Replica)
+	require.NoError(t, err)
+	defer conn.Close()
+	go func() {
+		_, _ = quarryv1.NewFeedRegistryServiceClient(conn).DropSubscription(t.Context(), &quarryv1.DropSubscriptionRequest{Name: "doomed"}, grpc.WaitForReady(true))
+	}()
+	// Whatever becomes of it, the replica could have died from here on.
+	require.Contains(t, awaitLines(t, leader, `msg=administered who=admin .*DropSubscription .*doomed`)[0], "outcome=begun")
 }

@@ -167,8 +167,7 @@ func TestAFeedServerLendsItsRightsToNoConsumer(t *testing.T) {
 	require.NotContains(t, said, "SECRET")
 
 	// Only a feed server speaks for others, and only about subscriptions.
-	asAdmin, err := security.OnBehalfOf(ctx, security.Identity{Role: security.Admin})
-	require.NoError(t, err)
+	asAdmin := security.OnBehalfOf(ctx, security.Identity{Role: security.Admin})
 	require.ErrorIs(t, harness.ErrorOf(tenant.ResumeSubscription(asAdmin, "theirs")), client.ErrNotFound)
 	require.ErrorIs(t, s.Holder(security.Feed).DropSubscription(asAdmin, "theirs"), client.ErrDenied)
 }

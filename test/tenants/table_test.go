@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	pb "quarry.example/quarry/api/quarryv1"
@@ -169,7 +170,10 @@ func TestEveryOperationOnEveryTransportKeepsToACertificatesKeys(t *testing.T) {
 		{name: "outside", Holder: s.Tenant("outside", "u/"), hidden: regexp.MustCompile("SECRET|EARLY|LATE|t/acme")},
 		{name: "across", Holder: s.Tenant("across", acme+"m/"), hidden: regexp.MustCompile("SECRET|EARLY|t/acme0")},
 		{name: "revoked", Holder: s.Tenant("revoked", acme), hidden: regexp.MustCompile("SECRET|EARLY|LATE"), shutOut: true},
+		{name: "superseded", Holder: s.Tenant("renewed", "t/"), hidden: regexp.MustCompile("SECRET|EARLY|LATE"), shutOut: true},
+		{name: "renewed", Holder: s.Tenant("renewed", acme+"m/"), hidden: regexp.MustCompile("SECRET|EARLY|t/acme0")},
 	}
+	s.Quarry("certs", "revoke", "renewed", "--keep", columns[5].Dir)
 	require.NoError(t, harness.ErrorOf(s.Client.Revoke(ctx, client.Revocation{Name: "revoked"})))
 	require.NoError(t, harness.ErrorOf(s.Client.Revoke(ctx, client.Revocation{Name: "SECRET-name"})))
 	rows, methods := s.rows(), allMethods()
@@ -211,5 +215,44 @@ func TestEveryOperationOnEveryTransportKeepsToACertificatesKeys(t *testing.T) {
 			return fmt.Errorf("an administrator's overview has no shard: %s%w", overview, err)
 		}
 		return nil
+	})
+	s.checkStart(t, append([]*localcluster.Process{gateway}, s.feeds...), ways, rows, columns[3])
+}
+
+// checkStart restarts the servers, first while no replica runs. A revoked certificate tries every way meanwhile, until it is told why it is refused.
+func (s *shared) checkStart(t *testing.T, servers []*localcluster.Process, ways []way, rows map[string][]row, revoked column) {
+	tryAll := func(when string, ask func(way, *testing.T, row) (string, error)) {
+		var trying errgroup.Group
+		trying.SetLimit(16)
+		for _, way := range ways {
+			trying.Go(func() error {
+				t.Run(fmt.Sprint(way.method, " over ", way.name, when), func(t *testing.T) {
+					answer, err := ask(way, t, rows[way.method][0])
+					require.Error(t, err)
+					require.NotRegexp(t, revoked.hidden, answer)
+				})
+				return nil
+			})
+		}
+		_ = trying.Wait()
+	}
+	s.Replicas[0].Kill()
+	for _, p := range servers {
+		p.Kill()
+		require.NoError(t, p.Start())
+		require.NoError(t, p.WaitListening(t.Context()))
+	}
+	tryAll(" with no replica", func(w way, t *testing.T, r row) (string, error) {
+		// A feed server takes no connection at its main port meanwhile.
+		if w.name == "frames" || w.name == "gRPC" && matches("^Feed(Relay)?Service", string(allMethods()[w.method].Parent().Name())) {
+			t.Skip("it would only wait")
+		}
+		return w.try(t, revoked.TLS, r.request)
+	})
+	require.NoError(t, s.Replicas[0].Start())
+	tryAll(" during a start", func(w way, t *testing.T, r row) (string, error) {
+		answer, err := w.ask(t, revoked.TLS, r.request)
+		require.ErrorIs(t, err, refusal.Denied)
+		return answer, err
 	})
 }

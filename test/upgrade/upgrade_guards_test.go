@@ -36,7 +36,7 @@ func TestUpgradeFromTheSeventhReleaseBringsRevocationsAndLimitsOnHolds(t *testin
 	commands := [][]string{{"certs", "revoke", "leaked"}, {"subscription", "retention", "--max-hold=1h"}}
 	restartAll(c, current)
 	awaitVersion(c, state.Newest)
-	require.Contains(t, c.Typed("subscription retention"), "can hold it for ever")
+	require.Contains(t, c.Typed("subscription retention"), "72h")
 	for _, command := range commands {
 		c.Quarry(command...)
 	}

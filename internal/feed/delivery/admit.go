@@ -142,7 +142,7 @@ func (s *Service) startAfter(ctx context.Context, request *quarryv1.SubscribeReq
 				"It may be Unix time, or come from a clock that is ahead, another cluster, or one that was restored with too low a time floor",
 				after, after.Time().UTC().Format(time.RFC3339Nano), now, now.Time().UTC().Format(time.RFC3339Nano))
 		case !overdue || tries >= startTries || s.source.CutOff():
-			return 0, refusal.From(err)
+			return 0, security.PeerOf(ctx).Limits.ScreenFeedEnd(refusal.From(err))
 		}
 	}
 	return after, nil

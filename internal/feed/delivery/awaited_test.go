@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/session"
 	"quarry.example/quarry/server/internal/feed/source"
 )
 
@@ -117,10 +118,10 @@ func TestLagDoesNotBlameASubscriberThatWaitsForHistory(t *testing.T) {
 		m.byID[1].credit = 1
 		b.serving.Go(func() { _ = m.run(b.ctx); m.close() })
 		time.Sleep(time.Second)
-		require.Equal(t, "not reading fast enough", b.sessions.Slowest(region.Range{}, 1)[0].GetState())
+		require.Equal(t, "not reading fast enough", b.sessions.Slowest(region.Range{}, 1, func(string, *session.Sender) bool { return true })[0].GetState())
 		m.requests <- grant(1 << 20)
 		time.Sleep(time.Second)
-		require.Equal(t, "reading the stores' history", b.sessions.Slowest(region.Range{}, 1)[0].GetState())
+		require.Equal(t, "reading the stores' history", b.sessions.Slowest(region.Range{}, 1, func(string, *session.Sender) bool { return true })[0].GetState())
 	})
 }
 

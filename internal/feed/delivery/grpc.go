@@ -92,6 +92,7 @@ func (s *Service) addStream(ctx context.Context, from *session.Sender) (remove f
 	if caller, ok := peer.FromContext(ctx); ok {
 		from.Address = caller.Addr.String()
 	}
+	from.Limits = security.PeerOf(ctx).Limits
 	s.grpcMu.Lock()
 	defer s.grpcMu.Unlock()
 	removeSender, err := s.addSender(streamBytes)

@@ -32,7 +32,7 @@ func (s *Server) Lag(ctx context.Context, request *quarryv1.LagRequest) (*quarry
 	}
 	limit := wire.LagRows(request)
 	status, _ := s.FeedStatus(ctx, nil) // It cannot fail.
-	response := &quarryv1.LagResponse{Status: status, Subscribers: s.sessions.Slowest(keys, limit)}
+	response := &quarryv1.LagResponse{Status: status, Subscribers: s.sessions.Slowest(keys, limit, s.shownTo(ctx))}
 	// A stuck capture would not answer.
 	if response.GetStatus().GetGivingWay() {
 		return response, nil

@@ -96,6 +96,7 @@ type Server struct {
 	log      *changelog.Log
 	source   *source.Source
 	sessions *session.Registry
+	named    namedKeys
 	// hangUp ends the proxies' connections.
 	hangUp context.CancelFunc
 }

@@ -94,11 +94,11 @@ func (s *Registry) NewSubscriber(request *quarryv1.SubscribeRequest, sender *Sen
 	return nil, err
 }
 
-// Slowest returns the subscribers that overlap keys and are furthest behind what their ranges allow.
-func (s *Registry) Slowest(keys region.Range, limit int) []*quarryv1.Subscriber {
+// Slowest returns the subscribers that overlap keys, may be shown, and are furthest behind what their ranges allow.
+func (s *Registry) Slowest(keys region.Range, limit int, shown func(label string, sender *Sender) bool) []*quarryv1.Subscriber {
 	var found []*quarryv1.Subscriber
 	for key := range s.subscribers.Range {
-		if sub := key.(*Subscriber); sub.span.Keys.Overlaps(keys) {
+		if sub := key.(*Subscriber); sub.span.Keys.Overlaps(keys) && shown(sub.label, sub.sender) {
 			found = append(found, sub.describe())
 		}
 	}

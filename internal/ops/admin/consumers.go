@@ -75,10 +75,8 @@ func (s *Server) pointToFeedServers() {
 func (c *consumers) route(serve func(context.Context, http.ResponseWriter, *http.Request) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := security.PeerOf(r.Context())
-		ctx, err := security.OnBehalfOf(r.Context(), caller)
-		if err == nil {
-			err = c.checkUpgraded(ctx)
-		}
+		ctx := security.OnBehalfOf(r.Context(), caller)
+		err := c.checkUpgraded(ctx)
 		if err == nil {
 			err = serve(ctx, w, r)
 		}

@@ -13,8 +13,8 @@ import (
 )
 
 // ListenFeed opens the HTTP port of a feed server.
-func ListenFeed(ctx context.Context, config Config, host *hosted.Host) (*Server, error) {
-	s, err := listenBeside(config)
+func ListenFeed(ctx context.Context, config Config, feed quarryv1.FeedServiceServer, host *hosted.Host) (*Server, error) {
+	s, err := listenBeside(config, feed)
 	if err != nil {
 		return nil, err
 	}

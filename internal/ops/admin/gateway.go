@@ -8,7 +8,7 @@ import (
 
 // ListenGateway opens the HTTP port of a gateway, which has only probes, metrics and profiles.
 func ListenGateway(config Config, stats func() gateway.Stats) (*Server, error) {
-	s, err := listenBeside(config)
+	s, err := listenBeside(config, nil)
 	if err != nil {
 		return nil, err
 	}

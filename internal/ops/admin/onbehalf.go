@@ -6,22 +6,28 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 )
 
 // onBehalf is a connection with the server's own certificate. It keeps each call to the limits of the HTTP caller that it is made for.
-type onBehalf struct{ conn grpc.ClientConnInterface }
+type onBehalf struct {
+	conn grpc.ClientConnInterface
+	// feed is nil unless that is what the server is.
+	feed quarryv1.FeedServiceServer
+}
 
 func (o onBehalf) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	wanted := response.(proto.Message)
-	answer, err := security.Answer(security.PeerOf(ctx).Limits, request.(proto.Message), func(request proto.Message) (proto.Message, error) {
-		answer := wanted.ProtoReflect().New().Interface()
-		return answer, o.conn.Invoke(ctx, method, request, answer, options...)
+	err := security.PeerOf(ctx).Limits.Invoke(request.(proto.Message), response.(proto.Message), func(request, response proto.Message) error {
+		// Which subscribers a caller may know of is for the server to say, and over the connection it would see only itself.
+		if asked, isLag := request.(*quarryv1.LagRequest); isLag && o.feed != nil {
+			lag, err := o.feed.Lag(ctx, asked)
+			proto.Merge(response, lag)
+			return err
+		}
+		return o.conn.Invoke(ctx, method, request, response, options...)
 	})
-	if err == nil {
-		proto.Merge(wanted, answer)
-	}
 	return security.LogIfDenied(ctx, method, err)
 }
 

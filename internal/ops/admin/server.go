@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/serving/port"
@@ -65,12 +66,12 @@ type Server struct {
 }
 
 // listenBeside opens the HTTP port of a server that it reaches by gRPC.
-func listenBeside(config Config) (*Server, error) {
+func listenBeside(config Config, feed quarryv1.FeedServiceServer) (*Server, error) {
 	self, err := dial.GRPC(config.Server, config.TLS, security.Itself(security.Own(config.TLS).Role))
 	if err != nil {
 		return nil, err
 	}
-	return listen(config, onBehalf{self}, func() { _ = self.Close() })
+	return listen(config, onBehalf{self, feed}, func() { _ = self.Close() })
 }
 
 // listen calls release if it fails, and otherwise leaves that to Serve.

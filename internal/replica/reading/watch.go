@@ -39,6 +39,8 @@ type watcher struct {
 	*Service
 	changesOnly bool
 	own         *security.Limits
+	// ownDigest is mixed into the recovery that the client keeps, so that a copy which was made under other limits is cleared.
+	ownDigest uint64
 	// after is the position up to which every change has been sent, or 0 before the map has been.
 	after, recovery uint64
 	// whole is the last position at which the client's copy was exactly the map, or 0.
@@ -81,7 +83,9 @@ type Stream interface {
 // Watch serves a watch of the map, until it fails or ctx ends.
 func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x Stream) error {
 	s := c.Service
-	w := &watcher{Service: s, own: c.codec.limits(), changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery()}
+	w := &watcher{Service: s, own: c.codec.limits(), changesOnly: request.GetChangesOnly(), after: request.GetAfter()}
+	w.ownDigest = w.own.Digest()
+	w.recovery = request.GetRecovery() ^ w.ownDigest
 	defer s.backlogs.drop(w)
 	for first := true; ; first = false {
 		position, err := s.node.Barrier(ctx)
@@ -166,7 +170,7 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 			w.backlogs.drop(w)
 		}
 	}
-	response.Position, response.Recovery = w.whole, w.recovery
+	response.Position, response.Recovery = w.whole, w.recovery^w.ownDigest
 	if w.own != nil {
 		var err error
 		if out, err = clipWatched(out, w.own); err != nil {

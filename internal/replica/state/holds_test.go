@@ -95,6 +95,21 @@ func TestAnUpgradeExpiresNoSubscription(t *testing.T) {
 	require.Greater(t, l.serve(3*time.Minute), checkpoint)
 }
 
+func TestAClusterWithNoLimitGetsOneThatGivesEverySubscriptionThreeDays(t *testing.T) {
+	l, checkpoint := newHeldLog(t, Version8)
+	require.NoError(t, l.setMaxHold(0, false))
+	l.serve(2 * time.Hour)
+	l.version = Version9
+	require.Equal(t, checkpoint, l.serve(time.Minute))
+	require.Equal(t, (feeds.DefaultMaxHold + 2*time.Hour).Milliseconds(), l.DescribeRetention().GetMaxHoldMillis())
+
+	l, _ = newHeldLog(t, Version8)
+	require.NoError(t, l.setMaxHold(time.Hour, false))
+	l.version = Version9
+	l.serve(time.Minute)
+	require.Equal(t, time.Hour.Milliseconds(), l.DescribeRetention().GetMaxHoldMillis(), "one that was set stays")
+}
+
 func TestANewClusterThatBeganAtVersion7HasTheLimit(t *testing.T) {
 	l := newLogAt(t, Version7)
 	l.serve(time.Second)

@@ -104,6 +104,13 @@ func (m *Machine) SubscriptionRange(name string) (*quarryv1.KeyRange, []*quarryv
 	return m.feeds.SubscriptionRange(name)
 }
 
+// SubscriptionOwner returns the owner of a named subscription, if there is one of that name.
+func (m *Machine) SubscriptionOwner(name string) (owner string, exists bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.SubscriptionOwner(name)
+}
+
 // Retention returns the retention point, and the least history that is kept, in milliseconds.
 func (m *Machine) Retention() (point region.Timestamp, windowMillis int64) {
 	m.mu.RLock()

@@ -81,6 +81,7 @@ func (m *Machine) enterVersion(version Version) {
 	}
 	if m.reaches(Version9, version) {
 		m.feeds.ForgetLostPoint()
+		m.feeds.EnterVersion9()
 	}
 	m.surveys.EnterVersion()
 	m.orders.Enter(version)

@@ -32,11 +32,26 @@ type holds struct {
 	present timeline
 }
 
-// EnterVersion8 gives a new cluster its limit. One that is upgraded gets none, since its subscribers were promised none.
+// EnterVersion8 gives a new cluster its limit. One that is upgraded gets it in EnterVersion9.
 func (t *Table) EnterVersion8(from rules.Version) {
 	if t.Swept == 0 || from == rules.Version7 && t.Uptime < newFor {
 		t.holds.limit = DefaultMaxHold.Milliseconds()
 	}
+}
+
+// EnterVersion9 gives a limit to a cluster that has none, with which even its oldest checkpoint holds for DefaultMaxHold more.
+func (t *Table) EnterVersion9() {
+	if t.holds.limit != 0 {
+		return
+	}
+	var oldest int64
+	t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool {
+		if !s.GetHistoryExpired() || len(s.GetParts()) > 0 {
+			oldest = max(oldest, t.age(region.Timestamp(s.GetCheckpoint())))
+		}
+		return true
+	})
+	t.holds.limit = (DefaultMaxHold + (time.Duration(oldest) * time.Millisecond).Round(time.Hour)).Milliseconds()
 }
 
 // sampleHolds follows the advance of a tick.

@@ -96,7 +96,10 @@ func (l *Listener) Close() error { return l.socket.Close() }
 func (l *Listener) Serve(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	context.AfterFunc(ctx, func() { _ = l.socket.Close() })
+	// The cause of ctx's end is the server's own trouble. A handler that passed it on could end its caller for good.
+	outer := ctx
+	ctx, stop := context.WithCancel(context.WithoutCancel(outer))
+	context.AfterFunc(outer, func() { stop(); _ = l.socket.Close() })
 	for {
 		conn, err := l.socket.Accept()
 		switch {

@@ -24,7 +24,7 @@ func (c renewedCredentials) ClientHandshake(ctx context.Context, authority strin
 	config := security.ExpectAt(c.config, c.server, authority)
 	secured, info, err := credentials.NewTLS(config).ClientHandshake(ctx, cmp.Or(config.ServerName, authority), conn)
 	if err == nil {
-		security.OnDistrustOfServer(open, c.config, new(info.(credentials.TLSInfo).State), func() { _ = conn.Close() })
+		security.OnDistrustOfServer(open, c.config, config, new(info.(credentials.TLSInfo).State), func() { _ = conn.Close() })
 	}
 	return secured, info, err
 }

@@ -78,7 +78,7 @@ func FramedWithin(reaching, ctx context.Context, address string, tlsConfig *tls.
 		config.ServerName = cmp.Or(config.ServerName, host)
 		secured := tls.Client(conn, config)
 		conn, err = secured, secured.HandshakeContext(ctx)
-		security.OnDistrustOfServer(open, tlsConfig, new(secured.ConnectionState()), func() { _ = socket.Close() })
+		security.OnDistrustOfServer(open, tlsConfig, config, new(secured.ConnectionState()), func() { _ = socket.Close() })
 	}
 	if err == nil {
 		_, err = io.WriteString(conn, protocol)

@@ -42,6 +42,10 @@ func AttemptOf(ctx context.Context, operation string) Attempt {
 
 // Details returns the attributes of a line about the call, followed by more pairs of a key and its text.
 func (a Attempt) Details(more ...string) []any {
+	// A line names the certificate that made the call, whoever that says it calls for.
+	if principal := a.Caller; principal.agent != nil {
+		a.Caller, more = principal.agent.server, append([]string{"for", principal.name}, more...)
+	}
 	role := string(a.Caller.Role)
 	switch {
 	case a.Caller.unchecked:

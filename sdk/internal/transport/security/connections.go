@@ -22,15 +22,29 @@ const clockCheck = time.Minute
 // a caller that was revoked earlier stays connected, with no role, so as to be told. config may be nil.
 func OnDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
 	config = cmp.Or(config, new(tls.Config))
-	reliance{config, isFollowed(config, config.ClientCAs), state.VerifiedChains, end}.begin(open)
+	reliance{config: config, followed: isFollowed(config, config.ClientCAs), chains: state.VerifiedChains, end: end}.begin(open)
 }
 
-// OnDistrustOfServer is OnDistrust for a connection that was dialled with config.
-func OnDistrustOfServer(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
-	reliance{config, isFollowed(config, config.RootCAs), state.VerifiedChains, end}.begin(open)
-	// It may have been revoked since Expect looked.
-	if revoked.covers(state.VerifiedChains) {
+// OnDistrustOfServer is OnDistrust for a connection that was dialled with used, which Expect made of config. It also calls end
+// once config's folder has a certificate with other rights, since the server goes by the one in the handshake.
+func OnDistrustOfServer(open context.Context, config, used *tls.Config, state *tls.ConnectionState, end func()) {
+	r := reliance{config: config, followed: isFollowed(config, config.RootCAs), chains: state.VerifiedChains, end: end}
+	if key, renewed := renewedKey(config); renewed {
+		r.folder, r.dialledAs = key.FirstPool, IdentityIn(used.Certificates[0].Leaf).Holder()
+	}
+	r.begin(open)
+	// Either may have happened since Expect looked.
+	if revoked.covers(state.VerifiedChains) || r.folder != nil && r.dialledAs != IdentityIn(Newest(config).Pair.Leaf).Holder() {
 		end()
+	}
+}
+
+// HangUpOutdated ends the connections that were dialled with a folder's earlier rights. It precedes any use of its next credentials,
+// so that nothing is asked by the new rights and judged by the old. The folder is known by its RenewedKey's FirstPool.
+func HangUpOutdated(folder *x509.CertPool, next *Credentials) {
+	holder := IdentityIn(next.Pair.Leaf).Holder()
+	for _, r := range revoked.connections(func(r *reliance) bool { return r.folder == folder && r.dialledAs != holder }) {
+		r.end()
 	}
 }
 
@@ -41,6 +55,9 @@ type reliance struct {
 	followed bool
 	chains   [][]*x509.Certificate
 	end      func()
+	// folder and dialledAs are set if this end dialled, with a certificate that is renewed.
+	folder    *x509.CertPool
+	dialledAs string
 }
 
 func (r reliance) begin(open context.Context) {

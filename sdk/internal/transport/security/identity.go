@@ -9,7 +9,9 @@
 package security
 
 import (
+	"bytes"
 	"crypto/x509"
+	"encoding/asn1"
 	"fmt"
 	"math"
 	"net"
@@ -84,6 +86,8 @@ type Identity struct {
 	revoked bool
 	// unvetted, if set, is the other reason for that: the process does not know yet whether it is revoked.
 	unvetted *refusal.Error
+	// agent is set if a feed server calls for the holder.
+	agent *agency
 }
 
 // A certificate names its role in a URI, such as quarry://reader or quarry://store/7.
@@ -114,7 +118,9 @@ func (id Identity) URI() *url.URL {
 
 // IdentityIn returns the identity that a certificate claims, without checking who signed it.
 func IdentityIn(certificate *x509.Certificate) Identity {
-	if slices.ContainsFunc(certificate.URIs, meansLimits) {
+	if slices.ContainsFunc(certificate.URIs, hasStrayPart) || hasHash(certificate) {
+		return Identity{}
+	} else if slices.ContainsFunc(certificate.URIs, meansLimits) {
 		return limitedIdentityIn(certificate)
 	}
 	for _, uri := range certificate.URIs {
@@ -127,6 +133,31 @@ func IdentityIn(certificate *x509.Certificate) Identity {
 		}
 	}
 	return Identity{}
+}
+
+// hasStrayPart is true of a role's URI with anything that would be passed over. Whoever wrote that meant fewer rights by it.
+func hasStrayPart(uri *url.URL) bool {
+	role, limited := strings.CutPrefix(uri.Host, limitedMark)
+	if uri.Scheme != uriScheme || !slices.Contains(Roles, Role(role)) {
+		return false
+	}
+	strayPath := Role(role) != Store && uri.Path != "" && uri.Path != "/"
+	strayQuery := uri.RawQuery != "" && (!limited || slices.Contains(strings.Split(uri.RawQuery, "&"), ""))
+	return strayPath || strayQuery || uri.User != nil || uri.Fragment != ""
+}
+
+// hasHash looks at the URIs as they were written, since parsing drops a # at the end.
+func hasHash(certificate *x509.Certificate) bool {
+	const uriTag = 6
+	var names []asn1.RawValue
+	for _, extension := range certificate.Extensions {
+		if extension.Id.Equal(asn1.ObjectIdentifier{2, 5, 29, 17}) {
+			_, _ = asn1.Unmarshal(extension.Value, &names) // Package x509 has read it.
+		}
+	}
+	return slices.ContainsFunc(names, func(name asn1.RawValue) bool {
+		return name.Tag == uriTag && bytes.HasPrefix(bytes.ToLower(name.Bytes), []byte(uriScheme+":")) && bytes.HasSuffix(name.Bytes, []byte("#"))
+	})
 }
 
 func meansLimits(uri *url.URL) bool {

@@ -2,6 +2,8 @@ package security
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -64,6 +67,19 @@ func (l *Limits) String() string {
 		quoted = append(quoted, fmt.Sprintf("%q", prefix))
 	}
 	return "the keys that start with " + strings.Join(quoted, " or ")
+}
+
+// Digest tells these limits from any others. It is 0 for the nil Limits.
+func (l *Limits) Digest() uint64 {
+	if l == nil {
+		return 0
+	}
+	var encoded []byte
+	for _, keys := range l.ranges {
+		encoded = wire.AppendRange(encoded, keys)
+	}
+	sum := sha256.Sum256(encoded)
+	return binary.BigEndian.Uint64(sum[:])>>1 | 1
 }
 
 // deny repeats nothing of the request, which may have another tenant's key.

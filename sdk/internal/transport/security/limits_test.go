@@ -2,6 +2,8 @@ package security
 
 import (
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -89,10 +91,21 @@ func TestLimitsComeBackFromACertificateOrGiveItNoRole(t *testing.T) {
 		{"quarry://reader?prefix=a"}, {"quarry://limited-reader"}, {"quarry://limited-reader?prefix="}, {"quarry://limited-reader?prefix=a&prefix="},
 		{"quarry://limited-reader?prefixes=a"}, {"quarry://limited-reader?prefix=a&except=ab"}, {"quarry://limited-reader?prefix=a;b"},
 		{"quarry://limited-admin?prefix=a"}, {"quarry://limited-feed?prefix=a"},
+		{"quarry://limited-reader?prefix=org#acme/"}, {"quarry://limited-reader?prefix=org&"}, {"quarry://limited-reader/t/acme?prefix=t"},
+		{"quarry://reader#prefix=a"}, {"quarry://reader?Prefix=a"}, {"quarry://reader/t/acme/"}, {"quarry://limited@reader"}, {"quarry://store/1-9#5"},
 		{"quarry://reader", "quarry://limited-reader?prefix=a"}, {"quarry://limited-reader?prefix=a", "quarry://admin"},
 	} {
 		require.False(t, holderOf(t, uris...).HasRole(), uris)
 	}
+}
+
+func TestAPrefixThatEndsInAHashIsNotCutShort(t *testing.T) {
+	const written = "quarry://limited-reader?prefix=org#"
+	names, err := asn1.Marshal([]asn1.RawValue{{Class: asn1.ClassContextSpecific, Tag: 6, Bytes: []byte(written)}})
+	require.NoError(t, err)
+	uri, err := url.Parse(written)
+	require.NoError(t, err)
+	require.False(t, IdentityIn(&x509.Certificate{URIs: []*url.URL{uri}, Extensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: names}}}).HasRole())
 }
 
 func TestLimitsAddNothingToARoleAndRefuseWhatHasNoRule(t *testing.T) {

@@ -97,17 +97,24 @@ func (l *revocations) watch(r *reliance) (forget func()) {
 	}
 }
 
-// OpenChains returns the chain of each certificate at the other end of a connection that has config's certificate at this one.
-func OpenChains(config *tls.Config) [][]*x509.Certificate {
-	revoked.mu.RLock()
-	defer revoked.mu.RUnlock()
-	chains := map[string][]*x509.Certificate{}
-	for _, open := range revoked.open {
+func (l *revocations) connections(wanted func(*reliance) bool) (found []*reliance) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, open := range l.open {
 		for r := range open {
-			if bytes.Equal(gateKey(r.config), gateKey(config)) {
-				chains[string(r.chains[0][0].Signature)] = r.chains[0]
+			if wanted(r) {
+				found = append(found, r)
 			}
 		}
+	}
+	return found
+}
+
+// OpenChains returns the chain of each certificate at the other end of a connection that has config's certificate at this one.
+func OpenChains(config *tls.Config) [][]*x509.Certificate {
+	chains := map[string][]*x509.Certificate{}
+	for _, r := range revoked.connections(func(r *reliance) bool { return bytes.Equal(gateKey(r.config), gateKey(config)) }) {
+		chains[string(r.chains[0][0].Signature)] = r.chains[0]
 	}
 	return slices.Collect(maps.Values(chains))
 }

@@ -90,6 +90,18 @@ func Answer[Request, Response proto.Message](l *Limits, request Request, call fu
 	return response, err
 }
 
+// Invoke is Answer for a call that fills its response in, as a gRPC client's does.
+func (l *Limits) Invoke(request, response proto.Message, invoke func(request, response proto.Message) error) error {
+	answer, err := Answer(l, request, func(request proto.Message) (proto.Message, error) {
+		answer := response.ProtoReflect().New().Interface()
+		return answer, invoke(request, answer)
+	})
+	if err == nil {
+		proto.Merge(response, answer)
+	}
+	return err
+}
+
 func (l *Limits) answer(request proto.Message, call Call) (proto.Message, error) {
 	for _, rule := range tenantRules {
 		if rule.request != reflect.TypeOf(request) {
@@ -308,12 +320,17 @@ func (l *Limits) NarrowFeed(request *pb.SubscribeRequest) error {
 	return l.narrow(&request.Range)
 }
 
-// ScreenFeedEnd drops a store's own words for history that is gone. They may be about its whole region.
+// ScreenFeedEnd is for what a feed server tells a caller that it has let in. A revocation is then the server's own, and another
+// will serve. It also drops a store's own words for history that is gone, which may be about its whole region.
 func (l *Limits) ScreenFeedEnd(err error) error {
-	if l != nil && errors.Is(err, refusal.Expired) {
+	switch {
+	case errors.Is(err, refusal.ErrRevoked):
+		return refusal.Unavailable.Because("this feed server has itself been turned away, since a certificate has been revoked")
+	case l != nil && errors.Is(err, refusal.Expired):
 		return refusal.Expired.Because("stores may have discarded some of the changes that this feed has yet to send")
+	default:
+		return err
 	}
-	return err
 }
 
 func ownFeedStatus(l *Limits, request *pb.FeedStatusRequest, call func(*pb.FeedStatusRequest) (*pb.FeedStatusResponse, error)) (*pb.FeedStatusResponse, error) {
@@ -333,7 +350,7 @@ func (l *Limits) clipShard(status *pb.FeedStatusResponse) *pb.FeedStatusResponse
 	return status
 }
 
-// ownLag asks about each prefix if the request names no keys. It lists only the subscribers that have no keys but own ones.
+// ownLag asks about each prefix if the request names no keys. The server leaves out the pieces of wider subscriptions.
 func ownLag(l *Limits, request *pb.LagRequest, call func(*pb.LagRequest) (*pb.LagResponse, error)) (*pb.LagResponse, error) {
 	asked, err := l.Bound(wire.RangeFromProto(request.GetRange()))
 	if err != nil {
