@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
@@ -17,11 +15,17 @@ const (
 	complainEvery = 5 * time.Second
 )
 
+// Lender has memory to spare, or not.
+type Lender interface {
+	TryAcquire(bytes int64) bool
+	Release(bytes int64)
+}
+
 // RegionMemory is what a capture may take for its regions. The zero value sets no limit.
 type RegionMemory struct {
 	// Own is always to be had. The rest, up to Most in all, is borrowed from Lender while it is needed.
 	Own, Most int64
-	Lender    *semaphore.Weighted
+	Lender    Lender
 	// Short is called while keys stand still for want of memory, with about how many regions there are, and how many more bytes they need.
 	Short func(regions, lacking int64)
 }

@@ -8,6 +8,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/previous"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -59,10 +60,15 @@ func asReader[R reader](made R, err error) (reader, error) {
 	return made, nil
 }
 
-// check refuses a request that cannot be served, and fills in its start.
+// check refuses a request that cannot be served, and fills in its start and its claimant.
 func (s *Service) check(ctx context.Context, request *quarryv1.SubscribeRequest) error {
-	if err := security.PeerOf(ctx).Limits.NarrowFeed(request); err != nil {
+	caller := security.PeerOf(ctx)
+	if err := caller.Limits.NarrowFeed(request); err != nil {
 		return err
+	}
+	// Only another feed server can say that it asks for someone else.
+	if caller.Role != security.Feed || request.GetClaimant() == 0 {
+		request.Claimant = uint64(caller.Claimant())
 	}
 	keys, after := wire.RangeFromProto(request.GetRange()), region.Timestamp(request.GetAfter())
 	if err := keys.Validate(); err != nil {
@@ -84,7 +90,7 @@ func (s *Service) check(ctx context.Context, request *quarryv1.SubscribeRequest)
 		return source.ErrGivingWay
 	}
 	if request.GetPeer() {
-		if err := security.PeerOf(ctx).May(security.OpCapture); err != nil {
+		if err := caller.May(security.OpCapture); err != nil {
 			return err
 		}
 	}
@@ -149,13 +155,13 @@ func (s *Service) startAfter(ctx context.Context, request *quarryv1.SubscribeReq
 }
 
 // addSender sets a sender's memory aside, until remove is called.
-func (s *Service) addSender(bytes int64) (remove func(), err error) {
-	if !s.sessions.Memory.TryAcquire(bytes) {
+func (s *Service) addSender(memory fairshare.Account, bytes int64) (remove func(), err error) {
+	if !memory.TryAcquire(bytes) {
 		return nil, session.ErrFull
 	}
 	s.senderCount.Add(1)
 	return func() {
 		s.senderCount.Add(-1)
-		s.sessions.Memory.Release(bytes)
+		memory.Release(bytes)
 	}, nil
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -19,6 +18,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/changefeed/feedconn"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
@@ -67,7 +67,7 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		})
 		var life context.Context
 		life, b.hangUp = context.WithCancel(ctx)
-		sessions := &session.Registry{Source: captured, Past: history.New(b, share), Memory: semaphore.NewWeighted(3 * share), Pins: session.NewPins(share)}
+		sessions := &session.Registry{Source: captured, Past: history.New(b, share), Memory: fairshare.NewPool(3 * share), Pins: session.NewPins(share)}
 		b.Service = New(sessions, feedconn.NewPool(life, nil), nil, share)
 		b.source.SetView(&source.View{Now: logBase})
 		b.source.Start(region.Range{}, logBase)

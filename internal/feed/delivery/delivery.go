@@ -15,6 +15,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/internal/changefeed/merge"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/proxy"
@@ -41,16 +42,22 @@ type Service struct {
 	early                      earlyRounds
 
 	senderCount atomic.Int64
-	// grpcStreams counts the subscribers on each gRPC connection, by its address.
+	// grpcStreams counts the subscribers on each gRPC connection.
 	grpcMu      sync.Mutex
-	grpcStreams map[string]int
+	grpcStreams map[grpcConn]int
+}
+
+// grpcConn names a connection. Another holder's may have its address before its last stream has ended.
+type grpcConn struct {
+	address  string
+	claimant fairshare.Claimant
 }
 
 // New returns one that reaches the other servers through peers, and whose send buffers take under bufferBytes.
 // With a nil host it serves no previous values over gRPC.
 func New(sessions *session.Registry, peers *feedconn.Pool, host *hosted.Host, bufferBytes int64) *Service {
 	s := &Service{
-		source: sessions.Source, sessions: sessions, host: host, grpcStreams: map[string]int{}, permits: newPermits(), passes: make(passes, sparePasses),
+		source: sessions.Source, sessions: sessions, host: host, grpcStreams: map[grpcConn]int{}, permits: newPermits(), passes: make(passes, sparePasses),
 		framedBuffers: newSendBuffers(bufferBytes/8, framedBytes), grpcBuffers: newSendBuffers(bufferBytes/4, 32<<10),
 	}
 	for group := range s.early.due {

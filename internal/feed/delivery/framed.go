@@ -49,13 +49,14 @@ func (s *Service) runFramed(ctx context.Context, conn net.Conn) error {
 	if !accept.AccountOf(ctx).TryAdmit() {
 		return errNoDescriptor
 	}
-	remove, err := s.addSender(connectionBytes)
+	caller := security.PeerOf(ctx)
+	remove, err := s.addSender(s.sessions.Memory.Of(caller.Claimant()), connectionBytes)
 	if err != nil {
 		return err
 	}
 	defer remove()
 	m := newMux(s, conn)
-	m.Limits = security.PeerOf(ctx).Limits
+	m.Limits, m.Claimant = caller.Limits, caller.Claimant()
 	m.call = security.AttemptOf(ctx, security.OpSubscribe)
 	m.window = windowOn(conn)
 	m.pace.path = m.window.path
@@ -101,7 +102,7 @@ func (m *mux) readRequest(ctx context.Context, conn net.Conn, reader *wire.Frame
 	}
 	if length > shortRequestBytes {
 		// It is held as it came, and then as it was decoded.
-		memory, charge := m.server.sessions.Memory, 2*int64(length)
+		memory, charge := m.server.sessions.Memory.Of(m.Claimant), 2*int64(length)
 		if op != feedwire.OpSubscribe {
 			return refusal.Invalid.If(wire.ErrMalformed)
 		}
@@ -168,7 +169,7 @@ func (m *mux) open(ctx context.Context, frame wire.Frame) error {
 		admitted, err := m.server.admit(ctx, asked, &m.Sender, func() { m.wakeSubscription(sub) })
 		m.submit(ctx, request{id: sub.id, verdict: verdict{sub, admitted, err}})
 	}
-	switch memory, charge := m.server.sessions.Memory, int64(streamBytes+len(frame.Body)); {
+	switch memory, charge := m.server.sessions.Memory.Of(m.Claimant), int64(streamBytes+len(frame.Body)); {
 	case m.server.reached(asked):
 		admit()
 	case memory.TryAcquire(charge):

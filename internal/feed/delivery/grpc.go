@@ -92,25 +92,26 @@ func (s *Service) addStream(ctx context.Context, from *session.Sender) (remove f
 	if caller, ok := peer.FromContext(ctx); ok {
 		from.Address = caller.Addr.String()
 	}
-	from.Limits = security.PeerOf(ctx).Limits
+	from.Limits, from.Claimant = security.PeerOf(ctx).Limits, security.PeerOf(ctx).Claimant()
+	memory, conn := s.sessions.Memory.Of(from.Claimant), grpcConn{from.Address, from.Claimant}
 	s.grpcMu.Lock()
 	defer s.grpcMu.Unlock()
-	removeSender, err := s.addSender(streamBytes)
+	removeSender, err := s.addSender(memory, streamBytes)
 	if err != nil {
 		return nil, err
 	}
-	if s.grpcStreams[from.Address] == 0 && !s.sessions.Memory.TryAcquire(connectionBytes) {
+	if s.grpcStreams[conn] == 0 && !memory.TryAcquire(connectionBytes) {
 		removeSender()
 		return nil, session.ErrFull
 	}
-	s.grpcStreams[from.Address]++
+	s.grpcStreams[conn]++
 	return func() {
 		s.grpcMu.Lock()
 		defer s.grpcMu.Unlock()
 		removeSender()
-		if s.grpcStreams[from.Address]--; s.grpcStreams[from.Address] == 0 {
-			delete(s.grpcStreams, from.Address)
-			s.sessions.Memory.Release(connectionBytes)
+		if s.grpcStreams[conn]--; s.grpcStreams[conn] == 0 {
+			delete(s.grpcStreams, conn)
+			memory.Release(connectionBytes)
 		}
 	}, nil
 }

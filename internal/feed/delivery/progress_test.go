@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
@@ -36,7 +36,7 @@ func TestWhoeverIsAdmittedFinishes(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
 				rng := rand.New(rand.NewPCG(seed, 0))
 				b.senderCount.Add(1000)
-				b.sessions.Memory = semaphore.NewWeighted(int64(600+rng.IntN(600)) << 10)
+				b.sessions.Memory = fairshare.NewPool(int64(600+rng.IntN(600)) << 10)
 				b.limitPages(int64(1+rng.IntN(4)) * largeBytes)
 				b.sessions.Pins = session.NewPins(int64(1+rng.IntN(2)) * largeBytes)
 				contents, large := rng.IntN(2) == 0, make([]byte, largeBytes)

@@ -19,6 +19,7 @@ import (
 	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/merge"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -50,10 +51,12 @@ func NewHub(sessions *session.Registry, peers *feedconn.Pool, probe func(*quarry
 type Proxy struct {
 	hub    *Hub
 	sender *session.Sender
-	label  string
-	wake   func()
-	feed   *merge.Feed
-	locals []*localStream
+	// claimant is charged for every piece, on this server and on the others.
+	claimant fairshare.Claimant
+	label    string
+	wake     func()
+	feed     *merge.Feed
+	locals   []*localStream
 	// charged is what it holds of the memory for subscribers, besides its streams.
 	charged int64
 	// merges says that the subscriber can ask the shards itself, and so needs none captured for it.
@@ -71,8 +74,8 @@ type Proxy struct {
 
 // NewProxy serves a request that has been checked. It calls wake, on any goroutine, when there is more to read.
 func (h *Hub) NewProxy(request *quarryv1.SubscribeRequest, sender *session.Sender, wake func()) (*Proxy, error) {
-	p := &Proxy{hub: h, sender: sender, label: request.GetLabel(), wake: wake, charged: session.ChargeFor(request) / 2, merges: request.GetMerges()}
-	if !h.sessions.Memory.TryAcquire(p.charged) {
+	p := &Proxy{hub: h, sender: sender, claimant: fairshare.Claimant(request.GetClaimant()), label: request.GetLabel(), wake: wake, charged: session.ChargeFor(request) / 2, merges: request.GetMerges()}
+	if !p.memory().TryAcquire(p.charged) {
 		return nil, session.ErrFull
 	}
 	h.sessions.SubscriberCount.Add(1)
@@ -108,7 +111,7 @@ func (p *Proxy) Dismiss() {
 	p.endChange()
 	p.feed.Close()
 	p.hub.sessions.SubscriberCount.Add(-1)
-	p.hub.sessions.Memory.Release(p.charged)
+	p.memory().Release(p.charged)
 }
 
 // InChange says that the last message ended in the middle of a change.
@@ -156,10 +159,13 @@ func (p *Proxy) Read(room []byte, now time.Time) (out feedwire.Message, more boo
 	return out, true, nil
 }
 
+func (p *Proxy) memory() fairshare.Account { return p.hub.sessions.Memory.Of(p.claimant) }
+
 // Open implements merge.Network.
 func (p *Proxy) Open(server string, request *quarryv1.SubscribeRequest) merge.Stream {
 	h := p.hub
-	if request.Peer, request.Label = true, p.label; server == h.source.Address {
+	request.Peer, request.Label, request.Claimant = true, p.label, uint64(p.claimant)
+	if server == h.source.Address {
 		sub, err := h.sessions.NewSubscriber(request, p.sender, p.wake)
 		if err != nil {
 			return p.refused(err)
@@ -172,6 +178,7 @@ func (p *Proxy) Open(server string, request *quarryv1.SubscribeRequest) merge.St
 
 // Probe implements merge.Network.
 func (p *Proxy) Probe(server string, request *quarryv1.SubscribeRequest) merge.Probe {
+	request.Claimant = uint64(p.claimant)
 	if server != p.hub.source.Address && request.GetDirect() {
 		return p.call(server, request)
 	}

@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/merge"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
@@ -40,6 +41,8 @@ type crowd struct {
 	question
 	size int
 	tap  *tap
+	// payer is the account of the proxy for which the first tap began.
+	payer fairshare.Account
 }
 
 func (h *Hub) enterCrowd(server string, request *quarryv1.SubscribeRequest) *crowd {
@@ -62,7 +65,7 @@ func (h *Hub) leaveCrowd(c *crowd) {
 	if c.size <= leastCrowd/2 && c.tap != nil {
 		c.tap.close()
 		c.tap = nil
-		h.sessions.Memory.Release(2 * tapBytes)
+		c.payer.Release(2 * tapBytes)
 	}
 }
 
@@ -70,10 +73,14 @@ func (h *Hub) leaveCrowd(c *crowd) {
 func (h *Hub) tapFor(c *crowd, request *quarryv1.SubscribeRequest, after region.Timestamp) *tap {
 	h.crowds.mu.Lock()
 	defer h.crowds.mu.Unlock()
-	if c.tap == nil && c.size >= leastCrowd && h.sessions.Memory.TryAcquire(2*tapBytes) || c.tap != nil && c.tap.isOverFor(after) {
+	if c.tap == nil {
+		c.payer = h.sessions.MemoryFor(request)
+	}
+	if c.tap == nil && c.size >= leastCrowd && c.payer.TryAcquire(2*tapBytes) || c.tap != nil && c.tap.isOverFor(after) {
 		c.tap.close()
 		shared := proto.CloneOf(request)
 		shared.After, shared.Label, shared.Contents, shared.ContentsFrom, shared.PreviousOf = uint64(after), "", false, nil, nil
+		shared.Claimant = 0 // One reader's share must not end it for the others.
 		c.tap = newTap(after, func(arrived func(bool)) merge.Stream {
 			return h.peers.Stream(context.Background(), c.server, shared, arrived)
 		})

@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/merge"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/relay"
@@ -94,7 +94,7 @@ func loneHub() *Hub {
 	over, end := context.WithCancel(context.Background())
 	end()
 	lone := &source.Source{Config: source.Config{Mesh: relay.New(relay.Config{Timeouts: timeouts.Default})}}
-	return NewHub(&session.Registry{Source: lone, Memory: semaphore.NewWeighted(1 << 30)}, feedconn.NewPool(over, nil), nil)
+	return NewHub(&session.Registry{Source: lone, Memory: fairshare.NewPool(1 << 30)}, feedconn.NewPool(over, nil), nil)
 }
 
 func TestReadersJoinATapAnywhereAndMissNothingUnlessTheyAreToldSo(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/server/internal/feed/capture"
 )
@@ -56,7 +55,7 @@ func (b Budget) share() int64 { return b.serving() / 7 }
 // Hosted returns the share for the long values of hosted streams.
 func (b Budget) Hosted() int64 { return b.share() }
 
-func (b Budget) regions(subscribers *semaphore.Weighted, logger *slog.Logger) capture.RegionMemory {
+func (b Budget) regions(subscribers capture.Lender, logger *slog.Logger) capture.RegionMemory {
 	part := b.rest() / restParts
 	return capture.RegionMemory{Own: ownParts * part, Most: mostParts * part, Lender: subscribers, Short: func(regions, lacking int64) {
 		// The log takes an eighth of whatever is added.

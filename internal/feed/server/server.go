@@ -21,12 +21,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/storewire"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -147,14 +147,14 @@ func newServer(config Config) *Server {
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 	}
 	budget, writes := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}, new(source.WriteSample)
-	memory := semaphore.NewWeighted(3 * budget.share())
+	memory := fairshare.NewPool(3 * budget.share())
 	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
 		Witness: writes.Add,
 	})
 	if config.Stores == nil {
-		regions := budget.regions(memory, config.Logger)
+		regions := budget.regions(memory.Of(0), config.Logger)
 		config.Stores = &realStores{config: capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger, Regions: regions}}
 	}
 	var life context.Context

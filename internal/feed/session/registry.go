@@ -8,10 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/merge"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -24,14 +23,14 @@ import (
 const subscriptionBytes, scanBytes = 2 << 10, 16 << 10
 
 // ErrFull refuses whoever finds no room in a Registry's Memory.
-var ErrFull = refusal.Overloaded.Because("this feed server has no memory for another subscriber")
+var ErrFull = refusal.Overloaded.Because("this feed server has no memory for another subscriber with this certificate")
 
 // Registry has a server's subscribers, and what they share.
 type Registry struct {
 	Source *source.Source
 	Past   *history.Past
-	// Memory is for whatever lasts as long as a subscriber, a proxy or a connection.
-	Memory *semaphore.Weighted
+	// Memory is for whatever lasts as long as a subscriber, a proxy or a connection. Each request names whose share it takes.
+	Memory *fairshare.Pool
 	Pins   *Pins
 	// SubscriberCount counts proxies in place of their pieces.
 	SubscriberCount atomic.Int64
@@ -44,19 +43,25 @@ func ChargeFor(request *quarryv1.SubscribeRequest) int64 {
 	return int64(subscriptionBytes + 4*(len(request.GetRange().GetStart())+len(request.GetRange().GetEnd())+len(request.GetContentsFrom())+len(request.GetPreviousOf())))
 }
 
+// MemoryFor returns the account that a request is charged to.
+func (s *Registry) MemoryFor(request *quarryv1.SubscribeRequest) fairshare.Account {
+	return s.Memory.Of(fairshare.Claimant(request.GetClaimant()))
+}
+
 // Hold sets aside the memory for a request, and acquires its span.
 func (s *Registry) Hold(request *quarryv1.SubscribeRequest) (sp *source.Span, release func(), err error) {
 	keys, charge := wire.RangeFromProto(request.GetRange()), ChargeFor(request)
-	if !s.Memory.TryAcquire(charge) {
+	memory := s.MemoryFor(request)
+	if !memory.TryAcquire(charge) {
 		return nil, nil, ErrFull
 	}
 	if sp, err = s.Source.Acquire(keys); err != nil {
-		s.Memory.Release(charge)
+		memory.Release(charge)
 		return nil, nil, err
 	}
 	return sp, func() {
 		s.Source.Release(sp)
-		s.Memory.Release(charge)
+		memory.Release(charge)
 	}, nil
 }
 
@@ -68,7 +73,7 @@ func (s *Registry) NewSubscriber(request *quarryv1.SubscribeRequest, sender *Sen
 	}
 	after := region.Timestamp(request.GetAfter())
 	sub := &Subscriber{
-		session: s.newSession(sp, after, wake),
+		session: s.newSession(sp, s.MemoryFor(request), after, wake),
 		label:   request.GetLabel(), sender: sender, release: release, Proxied: request.GetPeer(), moved: true,
 		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
@@ -110,8 +115,9 @@ func (s *Registry) Slowest(keys region.Range, limit int, shown func(label string
 // Sender is a connection or a gRPC stream.
 type Sender struct {
 	Address string
-	// Limits are those of its certificate.
-	Limits *security.Limits
+	// Limits and Claimant are those of its certificate.
+	Limits   *security.Limits
+	Claimant fairshare.Claimant
 	// BlockedSince is when the write in progress began, in Unix nanoseconds, or 0.
 	BlockedSince atomic.Int64
 	// PassUntil is when its pass runs out, likewise. left says that this has led to a move.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/history"
@@ -24,6 +25,7 @@ const lateAfter = 500 * time.Millisecond
 // never waits.
 type session struct {
 	registry *Registry
+	memory   fairshare.Account
 	span     *source.Span
 	// floor is how far everything has been produced. Nothing at or before it is ever produced again,
 	// whatever the log repeats, and that alone is what keeps P8.
@@ -61,8 +63,8 @@ var (
 	phaseStalled  = "not reading fast enough"
 )
 
-func (s *Registry) newSession(sp *source.Span, after region.Timestamp, wake func()) *session {
-	n := &session{registry: s, span: sp, floor: after, Waiter: history.Waiter{Wake: wake}, Windows: history.NewWindows(), waitingSince: time.Now()}
+func (s *Registry) newSession(sp *source.Span, memory fairshare.Account, after region.Timestamp, wake func()) *session {
+	n := &session{registry: s, memory: memory, span: sp, floor: after, Waiter: history.Waiter{Wake: wake}, Windows: history.NewWindows(), waitingSince: time.Now()}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.Source.Log.Open(n.span.Keys, after)
@@ -89,14 +91,14 @@ func (s *session) dropOverdue() {
 
 // reserveScan reports whether the session may read the stores.
 func (s *session) reserveScan() bool {
-	s.mayScan = s.mayScan || s.registry.Memory.TryAcquire(scanBytes)
+	s.mayScan = s.mayScan || s.memory.TryAcquire(scanBytes)
 	return s.mayScan
 }
 
 func (s *session) releaseScan() {
 	if s.mayScan {
 		s.mayScan = false
-		s.registry.Memory.Release(scanBytes)
+		s.memory.Release(scanBytes)
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/serving/port"
@@ -59,8 +60,8 @@ type Server struct {
 	routes   *http.ServeMux
 	json     *runtime.ServeMux
 	metrics  *prometheus.Registry
-	// running has an element for each JSON request in progress.
-	running chan struct{}
+	// running counts the JSON requests in progress.
+	running *fairshare.Pool
 	// release frees what the routes hold.
 	release func()
 }
@@ -83,7 +84,7 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 	}
 	s := &Server{
 		config: config, listener: listener, self: self, routes: http.NewServeMux(), json: newJSONRoutes(),
-		metrics: prometheus.NewRegistry(), running: make(chan struct{}, maxRequests), release: release,
+		metrics: prometheus.NewRegistry(), running: fairshare.NewPool(maxRequests), release: release,
 	}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if config.TLS != nil {
@@ -118,13 +119,13 @@ func (s *Server) ofOwnKeys(next http.Handler) http.Handler {
 
 func (s *Server) limited(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case s.running <- struct{}{}:
-			defer func() { <-s.running }()
-			next.ServeHTTP(w, r)
-		default:
-			http.Error(w, fmt.Sprintf("overloaded: %d requests are in progress", maxRequests), http.StatusTooManyRequests)
+		own := s.running.Of(security.PeerOf(r.Context()).Claimant())
+		if !own.TryAcquire(1) {
+			http.Error(w, fmt.Sprintf("overloaded: this caller has its share of the %d requests that may be in progress", maxRequests), http.StatusTooManyRequests)
+			return
 		}
+		defer own.Release(1)
+		next.ServeHTTP(w, r)
 	})
 }
 

@@ -1,8 +1,12 @@
 package budget
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
+
+	"quarry.example/quarry/internal/fairshare"
 )
 
 const (
@@ -28,6 +32,8 @@ type Client struct {
 	// in is the budget's set of readers or of writers, or nil once the client has left.
 	in                                   *map[*Client]struct{}
 	openBytes, requestBytes, answerBytes int
+	// tenant is 0 for any other caller.
+	tenant fairshare.Claimant
 	// moved is when the client last made progress with the memory that it holds.
 	moved time.Time
 }
@@ -71,6 +77,15 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	return context.WithValue(ctx, clientKey{}, c), func() {
 		disconnect()
 		c.Exempt()
+	}
+}
+
+// Claim says whose the connection is. When room must be made, a tenant's connections count together.
+func (c *Client) Claim(claimant fairshare.Claimant) {
+	if claimant.IsTenant() {
+		c.budget.mu.Lock()
+		defer c.budget.mu.Unlock()
+		c.tenant = claimant
 	}
 }
 
@@ -155,17 +170,30 @@ func (b *Budget) makeRoom(c *Client, now time.Time) {
 
 // mostBurdensome compares a sample of clients with worst, which may be nil.
 func mostBurdensome(clients map[*Client]struct{}, worst *Client) *Client {
-	seen := 0
+	sample := make([]*Client, 0, evictionSample+1)
+	if worst != nil {
+		sample = append(sample, worst)
+	}
 	for c := range clients {
-		if worst == nil || c.burden() > worst.burden() {
-			worst = c
+		if c != worst {
+			sample = append(sample, c)
 		}
-		seen++
-		if seen == evictionSample {
+		if len(sample) == cap(sample) {
 			break
 		}
 	}
-	return worst
+	// A tenant gains nothing by spreading its burden over many connections.
+	together := func(c *Client) (sum int) {
+		for _, other := range sample {
+			if other == c || c.tenant != 0 && other.tenant == c.tenant {
+				sum += other.burden()
+			}
+		}
+		return sum
+	}
+	return slices.MaxFunc(sample, func(a, b *Client) int {
+		return cmp.Or(cmp.Compare(together(a), together(b)), cmp.Compare(a.burden(), b.burden()))
+	})
 }
 
 // burden is the client's memory, counted many times over if it is also asking for more than it gets.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/fairshare"
 )
 
 func TestWritersThatLeakCallsOnManyConnectionsAreBounded(t *testing.T) {
@@ -54,5 +56,19 @@ func TestAWriterIsClosedForReadersOnlyOnceItTakesMoreThanAllItsWritesCan(t *test
 			ClientOf(store).Grow(1 << 20)
 		}
 		require.Error(t, store.Err())
+	})
+}
+
+func TestATenantsManyLightConnectionsCostNoOtherItsPlace(t *testing.T) {
+	few := limits
+	few.Connections = 200
+	run(t, few, func(t *testing.T, r *rig) {
+		heavier := r.join()
+		ClientOf(heavier).Claim(fairshare.NewClaimant(4, true))
+		ClientOf(heavier).Grow(32 << 10)
+		for range 2000 {
+			ClientOf(r.join()).Claim(fairshare.NewClaimant(8, true))
+		}
+		require.NoError(t, heavier.Err())
 	})
 }

@@ -22,6 +22,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/poll"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/serving/budget"
 )
@@ -53,9 +54,15 @@ var lobby = &accept.Lobby{Bytes: accept.DefaultLobbyBytes, Descriptors: accept.M
 func listen(address string, tlsConfig *tls.Config) (*accept.Listener, error) {
 	listener, err := accept.Listen(address, tlsConfig)
 	if err == nil {
-		listener.Lobby = lobby
+		listener.Lobby, listener.Identified = lobby, claimInBudget
 	}
 	return listener, err
+}
+
+func claimInBudget(ctx context.Context, caller security.Identity) {
+	if client := budget.ClientOf(ctx); client != nil {
+		client.Claim(caller.Claimant())
+	}
 }
 
 // Listen opens address. With a nil tlsConfig, connections are plain TCP.

@@ -39,6 +39,8 @@ type Listener struct {
 	// Join, if set before Serve, is called with each connection in turn as it is accepted. The
 	// connection is closed when the context that it returns ends, and leave is called afterwards.
 	Join func(context.Context) (_ context.Context, leave func())
+	// Identified, if set before Serve, is given that context and the caller, once the handshake has shown who that is.
+	Identified func(context.Context, security.Identity)
 	// KeepBack, if set before Serve, has callers admitted only while the lobby has descriptors for them, and
 	// so many more for the server's own dials. The rest stay in the lobby, and a handler should turn them away.
 	KeepBack func() int
@@ -137,6 +139,9 @@ func (l *Listener) route(ctx context.Context, raw net.Conn) {
 		logFailedHandshake(raw.RemoteAddr().String(), err)
 		return
 	}
+	if l.Identified != nil {
+		l.Identified(ctx, caller)
+	}
 	handler := l.all
 	if handler == nil {
 		var protocol [4]byte
@@ -146,6 +151,7 @@ func (l *Listener) route(ctx context.Context, raw net.Conn) {
 		handler = l.handlers[string(protocol[:])]
 	}
 	_ = raw.SetDeadline(time.Time{})
+	AccountOf(ctx).claimant = caller.Claimant()
 	if caller.HasRole() {
 		AccountOf(ctx).TryAdmit()
 	}

@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+
+	"quarry.example/quarry/internal/fairshare"
 )
 
 const (
@@ -38,6 +40,8 @@ type Lobby struct {
 	bytes, open  int
 	// keptBack is what a Listener last asked to have kept back.
 	keptBack int
+	// held counts the connections that TryAdmit has let in for each holder.
+	held map[fairshare.Claimant]int
 }
 
 // Account is what one connection has taken of a Lobby.
@@ -46,6 +50,8 @@ type Account struct {
 	conn  io.Closer
 	// keepBack is its Listener's.
 	keepBack func() int
+	// claimant is the caller, once it is known.
+	claimant fairshare.Claimant
 	// admitted spares the reads of a connection outside the lobby its lock, which guards the rest.
 	admitted atomic.Bool
 
@@ -53,6 +59,8 @@ type Account struct {
 	place           *list.Element
 	bytes, byteCost int
 	greeted, closed bool
+	// counted says that it is among those that its claimant holds.
+	counted bool
 }
 
 type accountKey struct{}
@@ -69,7 +77,7 @@ func (l *Lobby) enter(conn io.Closer) *Account {
 // Admit takes the connection out of the lobby. Its handler must bound it from then on.
 func (a *Account) Admit() { a.change(func() { a.admitted.Store(true) }) }
 
-// TryAdmit is Admit, unless the Listener keeps descriptors back and has none to give. It reports whether
+// TryAdmit is Admit, unless the Listener keeps descriptors back and has none to give to this holder. It reports whether
 // the connection has been admitted, now or before. No more than half are ever kept back.
 func (a *Account) TryAdmit() bool {
 	l := a.lobby
@@ -78,12 +86,31 @@ func (a *Account) TryAdmit() bool {
 	} else if !a.admitted.Load() {
 		keptBack := min(a.keepBack(), l.Descriptors/2)
 		a.change(func() {
-			if l.keptBack = keptBack; l.open-l.waiting() < l.Descriptors-l.share()-keptBack {
+			l.keptBack = keptBack
+			free := l.Descriptors - l.share() - keptBack - (l.open - l.waiting())
+			if a.claimant.MayHold(int64(l.held[a.claimant]+1), int64(free-1)) {
 				a.admitted.Store(true)
+				a.count(!a.closed)
 			}
 		})
 	}
 	return a.admitted.Load()
+}
+
+// count adds the connection to those that its holder has, or takes it from them.
+func (a *Account) count(counted bool) {
+	l := a.lobby
+	if l.held == nil {
+		l.held = map[fairshare.Claimant]int{}
+	}
+	if counted && !a.counted {
+		l.held[a.claimant]++
+	} else if a.counted && !counted {
+		if l.held[a.claimant]--; l.held[a.claimant] == 0 {
+			delete(l.held, a.claimant)
+		}
+	}
+	a.counted = counted
 }
 
 // Recall undoes Admit.
@@ -175,6 +202,7 @@ func (a *Account) unseat() {
 func (a *Account) close() {
 	if !a.closed {
 		a.unseat()
+		a.count(false)
 		a.closed = true
 		a.lobby.open--
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/fairshare"
 )
 
 type closer struct{ closed bool }
@@ -86,4 +88,26 @@ func TestCallersPastTheDescriptorsStayInTheLobbyUntilOneLeaves(t *testing.T) {
 		all[0].leave()
 		require.True(t, all[199].TryAdmit())
 	}
+}
+
+func TestATenantLeavesDescriptorsForOthers(t *testing.T) {
+	l := &Lobby{Bytes: DefaultLobbyBytes, Descriptors: 80}
+	take := func(claimant fairshare.Claimant) (all []*Account) {
+		for {
+			a := fill(l, 1)[0]
+			a.keepBack, a.claimant = func() int { return 6 }, claimant
+			if !a.TryAdmit() {
+				a.leave()
+				return all
+			}
+			all = append(all, a)
+		}
+	}
+	first := take(fairshare.NewClaimant(4, true))
+	require.Len(t, first, 32)
+	require.Len(t, take(fairshare.NewClaimant(8, true)), 16)
+	for _, a := range first {
+		a.leave()
+	}
+	require.Len(t, take(fairshare.NewClaimant(4, true)), 24)
 }

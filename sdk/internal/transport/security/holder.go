@@ -1,6 +1,10 @@
 package security
 
-import "cmp"
+import (
+	"cmp"
+
+	"quarry.example/quarry/internal/fairshare"
+)
 
 // Holder returns what all of one holder's certificates have in common, and no other's. It is empty without TLS.
 func (id Identity) Holder() string {
@@ -9,6 +13,9 @@ func (id Identity) Holder() string {
 	}
 	return id.URI().String() + " " + id.name
 }
+
+// Claimant returns whose share of a server's pools a verified caller takes.
+func (id Identity) Claimant() fairshare.Claimant { return id.claimant }
 
 // AdministratorName returns the name under which an administrator owns the subscriptions that it
 // consumes. It is empty for any other role, and without TLS.

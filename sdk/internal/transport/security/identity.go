@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"strings"
 
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 )
 
@@ -86,6 +87,8 @@ type Identity struct {
 	revoked bool
 	// unvetted, if set, is the other reason for that: the process does not know yet whether it is revoked.
 	unvetted *refusal.Error
+	// claimant is set with certificate.
+	claimant fairshare.Claimant
 	// agent is set if a feed server calls for the holder.
 	agent *agency
 }

@@ -2,10 +2,14 @@ package security
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
 	"net"
 
 	"google.golang.org/grpc/peer"
+
+	"quarry.example/quarry/internal/fairshare"
 )
 
 // Unchecked is the identity of every caller of a listener whose owner chose to run without TLS. It
@@ -21,7 +25,8 @@ func Verified(state *tls.ConnectionState) Identity {
 	if revoked.covers(state.VerifiedChains) {
 		id = Identity{name: id.name, revoked: true}
 	}
-	id.certificate = state.VerifiedChains[0][0]
+	digest := sha256.Sum256([]byte(id.Holder()))
+	id.certificate, id.claimant = state.VerifiedChains[0][0], fairshare.NewClaimant(binary.BigEndian.Uint64(digest[:]), id.Limits != nil)
 	return id
 }
 
