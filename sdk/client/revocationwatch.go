@@ -1,10 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,11 +20,13 @@ import (
 const (
 	// rereadPause follows a reading of the revocations that has failed.
 	rereadPause = 250 * time.Millisecond
+	// askEvery is about how often a limited client looks for certificates that it has yet to ask about. Thousands hear of a revocation at once.
+	askEvery = 2 * time.Second
 	// askPatience is how long a caller that has been asked about before waits for a newer answer.
 	askPatience = 2 * time.Second
 )
 
-// revocationWatch keeps the ports of a client's process closed to revoked certificates. Replicas push the number of the
+// revocationWatch keeps a client's process from revoked certificates, of callers and of servers. Replicas push the number of the
 // last revocation with their status, so it costs nothing until there is a new one.
 //
 // While the client's certificate is limited it may not read the list, and asks about each certificate that it meets instead.
@@ -45,9 +47,9 @@ type revocationWatch struct {
 
 func newRevocationWatch(c *Client) *revocationWatch {
 	w := &revocationWatch{client: c, removeGate: func() {}}
+	w.reader.TLS, w.gate, c.pool.onStatus = c.config.TLS, recall.NewGate(c.life, c.config.TLS, w.replicas), w.hear
 	if mayListen(c.config.TLS) {
-		w.reader.TLS, w.gate = c.config.TLS, recall.NewGate(c.life, c.config.TLS, w.replicas)
-		w.removeGate, c.pool.onStatus = security.SetGate(c.config.TLS, w.vet), w.hear
+		w.removeGate = security.SetGate(c.config.TLS, w.vet)
 	}
 	return w
 }
@@ -61,11 +63,16 @@ func mayListen(config *tls.Config) bool {
 	return own.HasRole() && (own.Role == security.Store || security.CheckCanListen(config) == nil)
 }
 
-func (w *revocationWatch) isLimited() bool { return security.OwnLimits(w.client.config.TLS) != nil }
+// isLimited reads the folder only of a reader or a subscriber, since no other's certificate can become limited.
+func (w *revocationWatch) isLimited() bool {
+	config := w.client.config.TLS
+	hasLeaf := len(config.Certificates) > 0 && config.Certificates[0].Leaf != nil
+	return hasLeaf && security.Own(config).Role.MayBeLimited() && security.OwnLimits(config) != nil
+}
 
-// vet is the security.Gate. Only a reader's or subscriber's certificate can become limited, so no other's folder is read.
+// vet is the security.Gate.
 func (w *revocationWatch) vet(ctx context.Context, chain []*x509.Certificate) error {
-	if w.reader.TLS.Certificates[0].Leaf == nil || !security.Own(w.reader.TLS).Role.MayBeLimited() || !w.isLimited() {
+	if !w.isLimited() {
 		return w.gate.Await(ctx, chain)
 	}
 	signature := string(chain[0].Signature)
@@ -113,12 +120,19 @@ func (w *revocationWatch) heard() uint64 {
 }
 
 func (w *revocationWatch) run() {
+	var asked map[string]uint64
 	for life := w.client.life; ; {
-		last := w.heard()
-		err := w.learn(life, last)
+		if w.isLimited() {
+			if !wake.Sleep(life, askEvery/2+rand.N(askEvery)) {
+				return
+			}
+			asked = w.askAboutOpen(life, asked)
+			continue
+		}
+		err := w.catchUp(life)
 		w.mu.Lock()
 		// After a final refusal, such as of this client's own certificate, the next status has it tried again.
-		running := w.last > last || err != nil && retryable(err)
+		running := w.reader.Lacks(w.last) && (err == nil || retryable(err))
 		w.running = running
 		w.mu.Unlock()
 		if !running || !wake.Sleep(life, rereadPause) {
@@ -127,15 +141,29 @@ func (w *revocationWatch) run() {
 	}
 }
 
-// learn returns once the revocations up to a number are in force, as far as they concern this process.
-func (w *revocationWatch) learn(ctx context.Context, last uint64) (err error) {
-	if w.isLimited() {
-		for _, chain := range security.OpenChains(w.reader.TLS) {
-			err = cmp.Or(err, w.client.askAbout(ctx, chain))
+// askAboutOpen asks about the other end of each open connection, unless that has been done since the last revocation.
+// It takes and returns the number as of which each certificate is known, by its signature.
+func (w *revocationWatch) askAboutOpen(ctx context.Context, earlier map[string]uint64) map[string]uint64 {
+	last, asked := w.heard(), map[string]uint64{}
+	// Asking opens connections too, so what is known of closed ones is kept until it is outdated.
+	for signature, number := range earlier {
+		if number == last {
+			asked[signature] = number
 		}
-		return err
 	}
-	return w.reader.CatchUp(last, func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+	for _, chain := range security.OpenChains(w.reader.TLS) {
+		if signature := string(chain[0].Signature); asked[signature] != last {
+			if err := w.client.askAbout(ctx, chain); err == nil || !retryable(err) {
+				asked[signature] = last
+			}
+		}
+	}
+	return asked
+}
+
+// catchUp returns once every revocation that has been heard of is in force.
+func (w *revocationWatch) catchUp(ctx context.Context) error {
+	return w.reader.CatchUp(w.heard(), func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
 		page := new(quarryv1.ListRevocationsResponse)
 		return page, w.client.readOnLink(ctx, wire.OpRevocations, request, page)
 	})
@@ -144,7 +172,7 @@ func (w *revocationWatch) learn(ctx context.Context, last uint64) (err error) {
 // awaitRevocations precedes a server's registration. The gate may have opened on the word of a replica that was behind.
 func (c *Client) awaitRevocations(ctx context.Context) error {
 	w := c.revocations
-	if w.reader.TLS == nil {
+	if !mayListen(w.reader.TLS) || w.isLimited() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
@@ -153,11 +181,9 @@ func (c *Client) awaitRevocations(ctx context.Context) error {
 	if err := c.persistAt(ctx, leaderOnly, nil, func(context.Context, framed.Target) error { return nil }); err != nil {
 		return err
 	}
-	if err := w.learn(ctx, w.heard()); err != nil {
+	if err := w.catchUp(ctx); err != nil {
 		return err
 	}
-	if !w.isLimited() {
-		w.gate.Open()
-	}
+	w.gate.Open()
 	return nil
 }
