@@ -22,4 +22,16 @@
 | The membership records the name that each member first showed | A certificate that is renewed under another name looks just like another member's, and would cost the cluster a voter |
 
 Like the fix, these would stop mistakes and not thieves. Raft trusts every member, so a changed program that speaks only as itself can still claim a later term, and send any log or membership.
-A replica's certificate is as strong as an administrator's, and only a new authority ends it.
+A replica's certificate is as strong as an administrator's, until it is revoked.
+
+## Why no check can end it
+
+Suppose that a replica refuses a process P that has a valid certificate for member 2's host, an unrevoked name and member 2's ID. A rightful member 2 that has lost its disk and been given a renewed
+certificate sends the same bytes, so it is refused too, and a cluster that promises to refill an emptied replica does not. Pinning a name or key only changes which certificate must be stolen.
+Once P is taken for any one member it needs no other's ID: as a leader it sends what log it likes. Tolerating that takes a Byzantine protocol, with four replicas for one thief and signed entries.
+
+A request to join is the same case. It exists so that a machine with only a replica's certificate can take a dead member's place, with no administrator. The replicas cannot tell a retired machine's
+certificate from a new machine's, unless someone tells them, and that is `quarry certs revoke`.
+
+So the remedy is revocation, and what could be fixed was its gap: a replica that started took Raft's messages and requests to join before it had read its own revocations. Now those wait at
+[the gate](../operating/revocation-gate.md) too.

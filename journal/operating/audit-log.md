@@ -7,7 +7,7 @@ In a trial, 13 administrative commands and a denial logged no name. The one line
 | Where the line is written | Verdict |
 |---|---|
 | In applying, on every replica | The caller would have to go in the log entry, a restart repeats the line, and refusals and changes of members never get there |
-| **Where the call ends, on the replica that took it** | One place for gRPC and HTTP. It knows the caller and the outcome. A replica that dies between the commit and the line leaves none |
+| **Where the call ends, on the replica that took it** | One place for gRPC and HTTP. It knows the caller and the outcome. A replica that died between the commit and the line left none, so a line now [precedes the call](../bugs/KN15.md) too |
 
 What is administrative follows from the tables that there are: any call that a reader may not make, and that servers do not make as a matter of course. A new operation is
 therefore logged unless somebody says otherwise. A subscriber's saves are left out, but for the one that creates its subscription, as are its calls that fail, or any tenant could fill the log.

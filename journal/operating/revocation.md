@@ -76,5 +76,5 @@ A sink with a tenant's certificate may not read others' names, so its metrics st
 
 ## What it does not do
 
-A server that reaches no replica which knows of a revocation goes on serving what it can. So does a replica for the moment until the first answer comes. An emptied machine that no member
-has reached is like a new one, and obeys `quarry init`: that is in the fault model. Routers and subscribers do not read the list, so they would still believe a revoked server, if the map or the replicas sent them to it.
+A server that reaches no replica which knows of a revocation goes on serving what it can: see [KN10](../bugs/KN10.md). An emptied machine that no member has reached is like a new one, and obeys `quarry init`: that is in the fault model.
+[One gate](revocation-gate.md) has since taken the place of each port's own way of learning.

@@ -231,7 +231,7 @@ func (id Identity) String() string {
 		if id.revoked {
 			return describeRevoked(id.name)
 		}
-		return "a certificate that names no role"
+		return "a certificate that names no role, or has a stray # or other part in that URI"
 	case Store:
 		return "the certificate of store " + id.Stores.String()
 	default:
