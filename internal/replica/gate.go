@@ -90,7 +90,8 @@ func (s *Server) enforceSeed() {
 
 // enforceRevocations closes the connections of revoked holders, away from applying, until ctx ends.
 func (s *Server) enforceRevocations(ctx context.Context) {
-	for s.node.Status().Applied < s.gate.saved && wake.Sleep(ctx, core.TickInterval) {
+	for alive := true; alive && s.node.Status().Applied < s.gate.saved; {
+		alive = wake.Sleep(ctx, core.TickInterval)
 	}
 	for ctx.Err() == nil {
 		s.enforceApplied()

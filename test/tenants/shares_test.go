@@ -71,7 +71,6 @@ func TestATenantLeavesEachFeedServerMemoryForOthersThoughItComesThroughAnother(t
 	for _, feed := range s.feeds {
 		for _, prefix := range []string{"t/a/", "t/zzzz/"} {
 			by := connect(greedy, feed.Addr)
-			await(t, func() error { return subscribe(by, prefix) })
 			fill(t, func(n int) error { return subscribe(by, fmt.Sprint(prefix, n)) })
 		}
 	}

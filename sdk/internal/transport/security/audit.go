@@ -43,17 +43,18 @@ func AttemptOf(ctx context.Context, operation string) Attempt {
 // Details returns the attributes of a line about the call, followed by more pairs of a key and its text.
 func (a Attempt) Details(more ...string) []any {
 	// A line names the certificate that made the call, whoever that says it calls for.
-	if principal := a.Caller; principal.agent != nil {
-		a.Caller, more = principal.agent.server, append([]string{"for", principal.name}, more...)
+	caller := a.Caller
+	if caller.agent != nil {
+		caller, more = caller.agent.server, append([]string{"for", caller.name}, more...)
 	}
-	role := string(a.Caller.Role)
+	role := string(caller.Role)
 	switch {
-	case a.Caller.unchecked:
+	case caller.unchecked:
 		role = "unchecked"
 	case role == "":
 		role = "none"
 	}
-	details := []any{"who", cut(a.Caller.name), "role", role, "from", a.From, "what", cut(strings.TrimPrefix(a.Operation, "/quarry.v1."))}
+	details := []any{"who", cut(caller.name), "role", role, "from", a.From, "what", cut(strings.TrimPrefix(a.Operation, "/quarry.v1."))}
 	for _, text := range more {
 		details = append(details, cut(text))
 	}
