@@ -780,9 +780,12 @@ type ListFeedServersResponse struct {
 	// How many regions the map has.
 	Regions uint64 `protobuf:"varint,3,opt,name=regions,proto3" json:"regions,omitempty"`
 	// Servers that dropped off the list without stopping cleanly, until they return or are dismissed.
-	Missing       []*FeedServer `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Missing []*FeedServer `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	// If not 0, the cluster was restored at this timestamp, without some store. The lost cluster may have handed out later ones
+	// too, so whoever goes on from such a one must name the cluster that gave it.
+	AmbiguousAfter uint64 `protobuf:"varint,5,opt,name=ambiguous_after,json=ambiguousAfter,proto3" json:"ambiguous_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListFeedServersResponse) Reset() {
@@ -841,6 +844,13 @@ func (x *ListFeedServersResponse) GetMissing() []*FeedServer {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *ListFeedServersResponse) GetAmbiguousAfter() uint64 {
+	if x != nil {
+		return x.AmbiguousAfter
+	}
+	return 0
 }
 
 type Subscription struct {
@@ -1288,6 +1298,9 @@ type SaveSubscriptionRequest struct {
 	ContentsConsumed bool `protobuf:"varint,403,opt,name=contents_consumed,json=contentsConsumed,proto3" json:"contents_consumed,omitempty"`
 	// With history_expired: the timestamp up to which the feed had come. The report is ignored if the checkpoint is past that.
 	ExpiredAfter uint64 `protobuf:"varint,404,opt,name=expired_after,json=expiredAfter,proto3" json:"expired_after,omitempty"`
+	// When creating with a checkpoint: the cluster that gave that. Any other refuses the call. It is needed if the checkpoint is past
+	// ListFeedServers' ambiguous_after, unless the subscription begins with its contents.
+	ClusterId uint64 `protobuf:"varint,405,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Only cluster version 5 reads this. Leave it unset.
 	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1404,6 +1417,13 @@ func (x *SaveSubscriptionRequest) GetContentsConsumed() bool {
 func (x *SaveSubscriptionRequest) GetExpiredAfter() uint64 {
 	if x != nil {
 		return x.ExpiredAfter
+	}
+	return 0
+}
+
+func (x *SaveSubscriptionRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -1730,7 +1750,11 @@ type GetRetentionResponse struct {
 	// How old a checkpoint may grow, or 0 if there is no limit. A longer window takes its place.
 	MaxHoldMillis int64 `protobuf:"varint,404,opt,name=max_hold_millis,json=maxHoldMillis,proto3" json:"max_hold_millis,omitempty"`
 	// How old the point is, counted as a subscription's held_millis. No checkpoint that holds it is older.
-	HeldMillis    int64 `protobuf:"varint,405,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
+	HeldMillis int64 `protobuf:"varint,405,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
+	// If not 0, timestamps may have been behind the date from this one on, since the voters' clocks disagreed after a restart.
+	BehindFrom uint64 `protobuf:"varint,406,opt,name=behind_from,json=behindFrom,proto3" json:"behind_from,omitempty"`
+	// They had caught up by this one. It is 0 while they may still be behind.
+	BehindUntil   uint64 `protobuf:"varint,407,opt,name=behind_until,json=behindUntil,proto3" json:"behind_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1824,6 +1848,20 @@ func (x *GetRetentionResponse) GetMaxHoldMillis() int64 {
 func (x *GetRetentionResponse) GetHeldMillis() int64 {
 	if x != nil {
 		return x.HeldMillis
+	}
+	return 0
+}
+
+func (x *GetRetentionResponse) GetBehindFrom() uint64 {
+	if x != nil {
+		return x.BehindFrom
+	}
+	return 0
+}
+
+func (x *GetRetentionResponse) GetBehindUntil() uint64 {
+	if x != nil {
+		return x.BehindUntil
 	}
 	return 0
 }
@@ -2083,12 +2121,13 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x18DismissFeedServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x1b\n" +
 	"\x19DismissFeedServerResponse\"\x18\n" +
-	"\x16ListFeedServersRequest\"\xc4\x01\n" +
+	"\x16ListFeedServersRequest\"\xed\x01\n" +
 	"\x17ListFeedServersResponse\x12/\n" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xc6\x05\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\x12'\n" +
+	"\x0fambiguous_after\x18\x05 \x01(\x04R\x0eambiguousAfter\"\xc6\x05\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -2129,7 +2168,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x12SubscriptionWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0erenewed_millis\x18\x03 \x01(\x03R\rrenewedMillis\"\x8b\x04\n" +
+	"\x0erenewed_millis\x18\x03 \x01(\x03R\rrenewedMillis\"\xab\x04\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
@@ -2143,7 +2182,9 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\arunning\x18\x91\x03 \x03(\x06R\arunning\x12'\n" +
 	"\fif_takeovers\x18\x92\x03 \x01(\x04H\x00R\vifTakeovers\x88\x01\x01\x12,\n" +
 	"\x11contents_consumed\x18\x93\x03 \x01(\bR\x10contentsConsumed\x12$\n" +
-	"\rexpired_after\x18\x94\x03 \x01(\x04R\fexpiredAfter\x12\x12\n" +
+	"\rexpired_after\x18\x94\x03 \x01(\x04R\fexpiredAfter\x12\x1e\n" +
+	"\n" +
+	"cluster_id\x18\x95\x03 \x01(\x04R\tclusterId\x12\x12\n" +
 	"\x04rank\x18< \x01(\x06R\x04rankB\x0f\n" +
 	"\r_if_takeovers\"k\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
@@ -2160,7 +2201,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x12+\n" +
 	"\x06within\x18\x03 \x03(\v2\x13.quarry.v1.KeyRangeR\x06within\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
-	"\x13GetRetentionRequest\"\xd2\x02\n" +
+	"\x13GetRetentionRequest\"\x98\x03\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\x04R\x05point\x12#\n" +
 	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\x12&\n" +
@@ -2173,7 +2214,10 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\rrestored_from\x18P \x03(\x04R\frestoredFrom\x12'\n" +
 	"\x0fmax_hold_millis\x18\x94\x03 \x01(\x03R\rmaxHoldMillis\x12 \n" +
 	"\vheld_millis\x18\x95\x03 \x01(\x03R\n" +
-	"heldMillis\"\xbb\x01\n" +
+	"heldMillis\x12 \n" +
+	"\vbehind_from\x18\x96\x03 \x01(\x04R\n" +
+	"behindFrom\x12\"\n" +
+	"\fbehind_until\x18\x97\x03 \x01(\x04R\vbehindUntil\"\xbb\x01\n" +
 	"\x13SetRetentionRequest\x12#\n" +
 	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +
 	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01\x12\x1d\n" +
