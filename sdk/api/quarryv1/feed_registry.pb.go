@@ -908,6 +908,9 @@ type Subscription struct {
 	// version 9, a save with a fencing token replaces it, unless it gives none or a lower checkpoint. A part's token sets the part's.
 	// All are cleared when another odd destination or another format is given.
 	Bookmark []byte `protobuf:"bytes,410,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	// In answers, with with_contents: if not 0, no change is later than the checkpoint and at or before this. So the resolved
+	// timestamp that ends the contents may be raised to it, and saving that ends them. One that is created from now has it.
+	ContentsEnd uint64 `protobuf:"varint,411,opt,name=contents_end,json=contentsEnd,proto3" json:"contents_end,omitempty"`
 	// In answers: how old the checkpoint is, in the time that the cluster has served since, at version 8 or later.
 	HeldMillis int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	// If it is for only some keys of its range: 2 to 64 ranges, in order and apart, that reach from its start to its end. Subscribe to
@@ -1069,6 +1072,13 @@ func (x *Subscription) GetBookmark() []byte {
 		return x.Bookmark
 	}
 	return nil
+}
+
+func (x *Subscription) GetContentsEnd() uint64 {
+	if x != nil {
+		return x.ContentsEnd
+	}
+	return 0
 }
 
 func (x *Subscription) GetHeldMillis() int64 {
@@ -2127,7 +2137,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
 	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\x12'\n" +
-	"\x0fambiguous_after\x18\x05 \x01(\x04R\x0eambiguousAfter\"\xc6\x05\n" +
+	"\x0fambiguous_after\x18\x05 \x01(\x04R\x0eambiguousAfter\"\xea\x05\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -2148,7 +2158,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06format\x18\x97\x03 \x01(\tR\x06format\x12\x1d\n" +
 	"\ttakeovers\x18\x98\x03 \x01(\x04R\ttakeovers\x12\x16\n" +
 	"\x06in_use\x18\x99\x03 \x01(\bR\x05inUse\x12\x1b\n" +
-	"\bbookmark\x18\x9a\x03 \x01(\fR\bbookmark\x12 \n" +
+	"\bbookmark\x18\x9a\x03 \x01(\fR\bbookmark\x12\"\n" +
+	"\fcontents_end\x18\x9b\x03 \x01(\x04R\vcontentsEnd\x12 \n" +
 	"\vheld_millis\x18\x94\x03 \x01(\x03R\n" +
 	"heldMillis\x12,\n" +
 	"\x06ranges\x18\x95\x03 \x03(\v2\x13.quarry.v1.KeyRangeR\x06ranges\x12(\n" +
