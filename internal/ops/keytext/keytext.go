@@ -13,6 +13,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/rangetable"
+
 	"quarry.example/quarry/region"
 )
 
@@ -41,7 +43,14 @@ func Format(key []byte) string {
 // IsText says whether Format leaves key as it is.
 func IsText(key []byte) bool {
 	rest := pastPlainASCII(key)
-	return !isHex(string(key[:min(len(key), 2)])) && utf8.Valid(rest) && !bytes.ContainsFunc(rest, func(r rune) bool { return !unicode.IsPrint(r) })
+	return !isHex(string(key[:min(len(key), 2)])) && utf8.Valid(rest) && !bytes.ContainsFunc(rest, unprintable)
+}
+
+// known is fixed, while package unicode follows the compiler. A key's form is stored in destinations, and must outlast a new build.
+var known = rangetable.Assigned("15.0.0")
+
+func unprintable(r rune) bool {
+	return !unicode.IsPrint(r) || r > unicode.MaxLatin1 && !unicode.Is(known, r)
 }
 
 // pastPlainASCII skips printable ASCII, eight bytes at a time.

@@ -63,3 +63,14 @@ func TestTextIsJudgedAlikeAtEveryOffset(t *testing.T) {
 		}
 	}
 }
+
+// A key's form is kept in topics and files, so no later version of Unicode may add to these.
+func TestTheSameCharactersAreTextWithEveryCompiler(t *testing.T) {
+	printable := 0
+	for r := range rune(0x110000) {
+		if r != 0xfffd && utf8.ValidRune(r) && IsText([]byte(string(r))) {
+			printable++
+		}
+	}
+	require.Equal(t, 148997, printable)
+}
