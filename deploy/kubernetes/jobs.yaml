@@ -41,8 +41,12 @@ spec:
             - name: quarry
               image: quarry
               args: [backup, /backup/map.backup]
-              volumeMounts: [{name: backup, mountPath: /backup}, {name: tls, mountPath: /tls}]
-          volumes: [{name: backup, persistentVolumeClaim: {claimName: backup}}, {name: tls, secret: {secretName: admin-tls, defaultMode: 0440}}]
+              # A backup to S3 waits in /tmp until it is whole.
+              volumeMounts: [{name: backup, mountPath: /backup}, {name: tls, mountPath: /tls}, {name: tmp, mountPath: /tmp}]
+          volumes:
+            - {name: backup, persistentVolumeClaim: {claimName: backup}}
+            - {name: tls, secret: {secretName: admin-tls, defaultMode: 0440}}
+            - {name: tmp, emptyDir: {}}
 ---
 apiVersion: v1
 kind: PersistentVolumeClaim

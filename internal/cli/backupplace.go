@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -99,6 +100,9 @@ func (p inBucket) open(ctx context.Context) (io.ReadCloser, error) {
 		return nil, err
 	}
 	content, _, err := p.Read(ctx)
+	if errors.Is(err, objects.ErrDenied) {
+		err = fmt.Errorf("%w Allow reading it, and listing the bucket, without which a missing object is denied too. A backup with --overwrite needs neither", err)
+	}
 	return content, err
 }
 
@@ -110,7 +114,7 @@ func (p inBucket) stagingFolder() (string, error) {
 }
 
 func (p inBucket) replace(ctx context.Context, staged *os.File, size int64) error {
-	// On some servers an object hides those below its name. Whoever may write need not be allowed to list.
+	// On some servers an object hides those below its name. With --overwrite, whoever may write need not be allowed to list.
 	if below, _ := p.List(ctx, "", 1); len(below) > 0 {
 		return fmt.Errorf("%s is a folder, and a backup is an object in it", p)
 	}

@@ -7,13 +7,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5" //nolint:gosec // See Finish.
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -31,9 +28,14 @@ var (
 	ErrChanged = errors.New("another has written the object")
 	// ErrRefused matches every answer that another try would get too.
 	ErrRefused = errors.New("refused")
+	// ErrDenied is ErrRefused for lack of a right. Amazon gives it for a missing object too, to whoever may not list the bucket.
+	ErrDenied = fmt.Errorf("%w", ErrRefused)
 
 	errURL = errors.New("give s3://BUCKET/PATH, with ?endpoint=https://HOST:PORT unless it is Amazon's, and perhaps &region=NAME")
 )
+
+// statusCutOff is how a MinIO that is stopping, or a proxy, answers a request that is under way.
+const statusCutOff = 499
 
 // IsURL says whether text is meant for this package.
 func IsURL(text string) bool {
@@ -66,8 +68,8 @@ func (c Config) Open(text string) (Path, error) {
 		return Path{}, errURL
 	}
 	query := given.Query()
-	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"))
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	query.Del("endpoint")
 	query.Del("region")
 	switch {
@@ -90,17 +92,7 @@ func (c Config) Open(text string) (Path, error) {
 		return Path{}, err
 	}
 	transport.TLSClientConfig = cmp.Or(c.TLS, transport.TLSClientConfig)
-	dial, silence := transport.DialContext, cmp.Or(c.Silence, 20*time.Second)
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, silence)
-		defer cancel()
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return impatient{conn, silence}, nil
-	}
-	transport.IdleConnTimeout = silence / 2
+	boundSilences(transport, cmp.Or(c.Silence, 20*time.Second))
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(c.Key, c.Secret, token), Secure: endpoint.Scheme == "https", Region: region, Transport: transport, MaxRetries: c.Tries,
 	})
@@ -108,22 +100,6 @@ func (c Config) Open(text string) (Path, error) {
 		return Path{}, errURL
 	}
 	return Path{core: core, bucket: given.Host}.Join(given.Path), nil
-}
-
-// impatient bounds a silence, and not a whole request, which may be of any length.
-type impatient struct {
-	net.Conn
-	silence time.Duration
-}
-
-func (c impatient) Read(into []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.silence)) // If it is closed, Read says so.
-	return c.Conn.Read(into)
-}
-
-func (c impatient) Write(from []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.silence)) // It puts off that of the read which awaits the answer too.
-	return c.Conn.Write(from)
 }
 
 // Join returns a path below p.
@@ -150,10 +126,12 @@ func (p Path) explain(err error) error {
 	case status == http.StatusPreconditionFailed:
 		kind = ErrChanged
 	case status/100 != 3 && status/100 != 4, status == http.StatusRequestTimeout, status == http.StatusConflict, status == http.StatusTooManyRequests,
-		answer.Code == minio.NoSuchUpload, answer.Code == "RequestTimeout", answer.Code == "InvalidPart", answer.Code == "IncompleteBody",
+		status == statusCutOff, answer.Code == "BadDigest", answer.Code == minio.NoSuchUpload, answer.Code == "RequestTimeout", answer.Code == "InvalidPart", answer.Code == "IncompleteBody",
 		// A bucket that is over its quota has room again once something is deleted, or the quota raised.
 		strings.Contains(answer.Code, "QuotaExceeded"):
 		return fmt.Errorf("%s: %w", p, err)
+	case answer.Code == minio.AccessDenied:
+		kind = ErrDenied
 	default:
 		kind = ErrRefused
 	}
@@ -195,12 +173,6 @@ func (p Path) Swap(ctx context.Context, version string, content []byte) (string,
 	return info.ETag, err
 }
 
-// Put writes an object of any length, whole or not at all.
-func (p Path) Put(ctx context.Context, content *io.SectionReader) error {
-	_, err := p.core.Client.PutObject(ctx, p.bucket, p.name, content, content.Size(), minio.PutObjectOptions{SendContentMd5: true})
-	return p.explain(err)
-}
-
 // Remove succeeds if there is no such object too.
 func (p Path) Remove(ctx context.Context) error {
 	return p.explain(p.core.RemoveObject(ctx, p.bucket, p.name, minio.RemoveObjectOptions{}))
@@ -218,29 +190,4 @@ func (p Path) List(ctx context.Context, prefix string, limit int) (names []strin
 		}
 	}
 	return names, ctx.Err()
-}
-
-// Begin starts an upload. The object appears only at Finish, which fails once anyone has called Abort.
-func (p Path) Begin(ctx context.Context) (upload string, err error) {
-	upload, err = p.core.NewMultipartUpload(ctx, p.bucket, p.name, minio.PutObjectOptions{ContentType: "application/x-ndjson"})
-	return upload, p.explain(err)
-}
-
-// Finish gives an upload its content, and makes the object appear.
-func (p Path) Finish(ctx context.Context, upload string, content []byte) error {
-	sum := md5.Sum(content) //nolint:gosec // It is S3's check against damage.
-	options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:])}
-	part, err := p.core.PutObjectPart(ctx, p.bucket, p.name, upload, 1, bytes.NewReader(content), int64(len(content)), options)
-	if err == nil {
-		_, err = p.core.CompleteMultipartUpload(ctx, p.bucket, p.name, upload, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}, minio.PutObjectOptions{})
-	}
-	return p.explain(err)
-}
-
-// Abort succeeds if the upload has ended already too.
-func (p Path) Abort(ctx context.Context, upload string) error {
-	if err := p.core.AbortMultipartUpload(ctx, p.bucket, p.name, upload); minio.ToErrorResponse(err).Code != minio.NoSuchUpload {
-		return p.explain(err)
-	}
-	return nil
 }
