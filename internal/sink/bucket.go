@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,8 +19,8 @@ import (
 const (
 	// objectBytes is how many bytes of lines end an object before a resolved timestamp does. They are kept in memory, to be sent again.
 	objectBytes = 16 << 20
-	// objectPatience bounds one try at one object.
-	objectPatience = 2 * time.Minute
+	// An object that is cut off is sent again whole. So they begin with firstObject bytes, and grow while each takes under objectBudget.
+	firstObject, objectBudget = 1 << 20, 10 * time.Second
 	// writerObject says which run writes below its path.
 	writerObject = ".writer"
 )
@@ -43,155 +40,51 @@ type bucket struct {
 	marked       region.Timestamp
 	files        int
 
-	// own is what this run last put in writerObject, or tried to, and version that of the last that it knows to have arrived.
-	own     writerNote
-	version string
-	lines   bytes.Buffer
+	// own is what this run last put in writerObject, or tried to. arrived is the last that it knows to have, with its version.
+	own, arrived writerNote
+	version      string
+	lines        bytes.Buffer
+	portion      portion
 }
 
 // writerNote is the content of writerObject.
 type writerNote struct {
 	Run region.Timestamp `json:"run,string"`
-	// Marked is the last marker's timestamp, since readers may read and delete every file.
+	// Marked is the last timestamp that was synced, since readers may read and delete every file.
 	Marked region.Timestamp `json:"marked,string"`
 	File   string           `json:"file,omitempty"`
 	Upload string           `json:"upload,omitempty"`
+	// Restored is the stamp of a Lineage.
+	Restored string `json:"restored,omitempty"`
+	// Step rises with each of the run's writes of it. One follows each file of changes, so a bucket that has lost a file has an earlier step.
+	Step int `json:"step,omitempty"`
 }
-
-// errTakenOver is final.
-var errTakenOver = errors.New("another sink has taken it over, or it has been removed")
 
 func (b *bucket) ForPart(index int) (Destination, bool) { return b.part(index), true }
 
 func (b *bucket) part(index int) *bucket {
-	return &bucket{root: b.root, dir: b.root.Join(partName(index)), subscription: b.subscription, logger: b.logger, source: b.source}
+	return &bucket{root: b.root, dir: b.root.Join(partName(index)), subscription: b.subscription, logger: b.logger, source: b.source, id: b.id}
 }
 
-func (b *bucket) retry(ctx context.Context, try func(context.Context) error) error {
-	return retry(ctx, b.logger, "S3", func() error {
-		ctx, cancel := context.WithTimeout(ctx, objectPatience)
-		defer cancel()
-		return try(ctx)
-	})
+func (b *bucket) retry(ctx context.Context, try func() error) error {
+	return retry(ctx, b.logger, "S3", try)
 }
 
+// readWriter refuses a note that another restored cluster has left.
 func (b *bucket) readWriter(ctx context.Context) (found writerNote, version string, err error) {
 	content, version, err := b.dir.Join(writerObject).Get(ctx)
 	if err == nil && version != "" && json.Unmarshal(content, &found) != nil {
 		err = backoff.Permanent(fmt.Errorf("%s is not a sink's", b.dir.Join(writerObject)))
 	}
-	return found, version, err
-}
-
-func (b *bucket) Check(ctx context.Context, source Source) error {
-	b.source = source.byParts()
-	err := b.retry(ctx, func(ctx context.Context) error {
-		if err := b.identify(ctx); err != nil {
-			return err
-		}
-		markers, err := b.lastMarkers(ctx)
-		if err != nil {
-			return err
-		}
-		owner, _, err := b.root.Join(ownerDir).Get(ctx)
-		if err != nil {
-			return err
-		}
-		if err := source.checkMarked("parts of "+b.root.String(), markers); err != nil {
-			return backoff.Permanent(err)
-		}
-		// A new path is left for Open to claim, since this sink may yet be refused for being aimed at it.
-		if len(owner) == 0 {
-			err = b.checkUnwritten(ctx)
-		} else {
-			err = b.claim(ctx, slices.Min(markers))
-		}
-		if behind := source.checkCaughtUp(b.root.String(), b.id, markers, len(owner) > 0); err == nil && behind != nil {
-			return backoff.Permanent(behind)
-		}
-		return err
-	})
-	b.source.After = 0 // The operator spoke only of the owner at the start.
-	return err
-}
-
-// identify reads the path's ID, or gives it one. It refuses a server that ignores conditions, which would fence no sink.
-func (b *bucket) identify(ctx context.Context) error {
-	object := b.root.Join(idDir)
-	name, version, err := object.Get(ctx)
-	if err == nil && version == "" {
-		name = []byte(rand.Text())
-		_, err = object.Swap(ctx, "", name)
-	}
-	if err != nil {
-		return err
-	}
-	if listed, err := b.root.List(ctx, idDir, 1); err != nil {
-		return err
-	} else if len(listed) == 0 {
-		return backoff.Permanent(fmt.Errorf("no reader could list what is written below %s, perhaps since that is an object's name too: send to another path", b.root))
-	}
-	b.id = destinationID(string(name))
-	for _, untrue := range []string{"", "0123456789abcdef0123456789abcdef"} {
-		// A server that refuses a write before reading it may reset the connection, which is not worth a warning.
-		for range 5 {
-			if _, err = object.Swap(ctx, untrue, name); err == nil || errors.Is(err, objects.ErrChanged) {
-				break
-			}
-		}
-		if err == nil {
-			return backoff.Permanent(fmt.Errorf("the server of %s ignores If-Match or If-None-Match, so a sink that is replaced could go on writing: upgrade it", b.root))
-		} else if !errors.Is(err, objects.ErrChanged) {
-			return err
-		}
-	}
-	return nil
-}
-
-// lastMarkers has one for each part, or 0 for a part that has had none.
-func (b *bucket) lastMarkers(ctx context.Context) (markers []region.Timestamp, _ error) {
-	whole, _, err := b.readWriter(ctx)
-	for index := 0; err == nil && index <= len(b.source.Cuts); index++ {
-		var part writerNote
-		part, _, err = b.part(index).readWriter(ctx)
-		markers = append(markers, max(part.Marked, whole.Marked))
-	}
-	return markers, err
-}
-
-// checkUnwritten refuses files that have no owner, such as a copy of a folder. Their markers could hide this subscription's changes.
-func (b *bucket) checkUnwritten(ctx context.Context) error {
-	for _, prefix := range []string{"00", partPrefix} {
-		found, err := b.root.List(ctx, prefix, 1)
-		if err != nil {
-			return err
-		}
-		// Another of a group's sinks may have begun meanwhile, which the next try sees.
-		if owner, _, err := b.root.Join(ownerDir).Get(ctx); err != nil || len(owner) > 0 {
-			return cmp.Or(err, objects.ErrChanged)
-		} else if len(found) > 0 {
-			return backoff.Permanent(fmt.Errorf("%s has %q, and does not say which subscription wrote that: send to a new path", b.root, found[0]))
-		}
-	}
-	return nil
-}
-
-// claim refuses another subscription's path, and makes any other this one's.
-func (b *bucket) claim(ctx context.Context, marked region.Timestamp) error {
-	object, own := b.root.Join(ownerDir), ownerEntry(b.subscription, b.source)
-	owner, version, err := object.Get(ctx)
-	switch {
-	case err != nil || string(owner) == own:
-		return err
-	case version != "" && !b.source.mayReplace(string(owner), b.subscription, marked):
-		return backoff.Permanent(anothers(b.root.String()))
-	}
-	_, err = object.Swap(ctx, version, []byte(own))
-	return err
+	return found, version, cmp.Or(err, backoff.Permanent(b.source.checkStamp(b.root.String(), found.Restored)))
 }
 
 func (b *bucket) Open(ctx context.Context, run region.Timestamp, owns func() error) error {
-	return b.retry(ctx, func(ctx context.Context) error {
+	b.portion = portion{bytes: firstObject, most: objectBytes, budget: objectBudget}
+	return b.retry(ctx, func() error {
+		if err := b.checkID(ctx); err != nil {
+			return err
+		}
 		if err := b.claim(ctx, 0); err != nil {
 			return err
 		}
@@ -206,7 +99,7 @@ func (b *bucket) Open(ctx context.Context, run region.Timestamp, owns func() err
 		if err := b.abort(ctx, last); err != nil {
 			return err
 		}
-		b.marked, b.own, b.version = last.Marked, writerNote{Run: run, Marked: last.Marked}, version
+		b.marked, b.own, b.version = last.Marked, writerNote{Run: run, Marked: last.Marked, Restored: b.source.Lineage.stamp()}, version
 		return b.saveWriter(ctx)
 	})
 }
@@ -219,10 +112,11 @@ func (b *bucket) abort(ctx context.Context, of writerNote) error {
 }
 
 func (b *bucket) saveWriter(ctx context.Context) error {
+	b.own.Step++
 	content, _ := json.Marshal(b.own) // It has only numbers and text.
 	version, err := b.dir.Join(writerObject).Swap(ctx, b.version, content)
 	if err == nil {
-		b.version = version
+		b.arrived, b.version = b.own, version
 	}
 	return err
 }
@@ -231,53 +125,117 @@ func (b *bucket) ID() uint64               { return b.id }
 func (b *bucket) Marked() region.Timestamp { return b.marked }
 func (*bucket) Covers(region.Change) bool  { return true }
 
-func (b *bucket) Write(ctx context.Context, changes []region.Change) error {
-	b.source.Format.writeChanges(&b.lines, changes)
-	if b.lines.Len() < objectBytes {
-		return nil
-	}
-	return b.Sync(ctx, 0)
-}
+func (b *bucket) String() string { return b.dir.String() }
+func (b *bucket) left() holding  { return holding{Through: b.arrived.Marked} }
 
-func (b *bucket) Sync(ctx context.Context, _ region.Timestamp) error {
-	if b.lines.Len() == 0 {
-		return nil
-	}
-	return b.publish(ctx, "jsonl")
-}
-
-func (b *bucket) Mark(ctx context.Context, resolved region.Timestamp) error {
-	if err := NewEncoder(&b.lines).Encode(ResolvedLine(resolved)); err != nil {
+func (b *bucket) holds(ctx context.Context, _ holding) (found holding, _ error) {
+	err := b.retry(ctx, func() error {
+		last, _, err := b.readWriter(ctx)
+		found.Through = last.Marked
 		return err
-	}
-	b.own.Marked = resolved
-	return b.publish(ctx, "resolved")
+	})
+	return found, err
 }
 
-func (b *bucket) publish(ctx context.Context, extension string) error {
-	defer b.lines.Reset()
-	b.files++
-	name, tried := fileName(b.own.Run, b.files, extension), false
-	return b.retry(ctx, func(ctx context.Context) (err error) {
-		if tried {
-			err = b.settle(ctx)
-		}
-		if tried = true; err != nil {
+func (b *bucket) Write(ctx context.Context, changes []region.Change) (err error) {
+	b.source.Format.writeChanges(&b.lines, changes)
+	for err == nil && b.lines.Len() > b.portion.bytes {
+		err = b.publishLines(ctx)
+	}
+	return err
+}
+
+// Sync ends by reading the ID, since some servers meet any condition on a writerObject that is gone.
+func (b *bucket) Sync(ctx context.Context, resolved region.Timestamp) error {
+	for b.lines.Len() > 0 {
+		if err := b.publishLines(ctx); err != nil {
 			return err
 		}
-		upload, err := b.dir.Join(name).Begin(ctx)
-		if err != nil {
-			return err
-		}
-		b.own.File, b.own.Upload = name, upload
+	}
+	b.own.Marked = max(b.own.Marked, resolved)
+	return b.write(ctx, func() error {
 		if err := b.saveWriter(ctx); err != nil {
 			return err
 		}
-		return b.dir.Join(name).Finish(ctx, upload, b.lines.Bytes())
+		return b.checkID(ctx)
 	})
 }
 
-// settle follows a try that has failed. It ends that one's upload, which could otherwise appear late, and finds out whether the run has been replaced.
+func (b *bucket) Mark(ctx context.Context, resolved region.Timestamp) error {
+	var line bytes.Buffer
+	if err := NewEncoder(&line).Encode(ResolvedLine(resolved)); err != nil {
+		return err
+	}
+	b.files++
+	return b.write(ctx, func() error {
+		file, err := b.begin(ctx, "resolved")
+		if err != nil {
+			return err
+		}
+		return file.Finish(ctx, b.own.Upload, line.Bytes())
+	})
+}
+
+// publishLines makes a file of the first portion of the lines. A try that fails shortens it.
+func (b *bucket) publishLines(ctx context.Context) error {
+	b.files++
+	return b.write(ctx, func() error {
+		file, err := b.begin(ctx, "jsonl")
+		if err != nil {
+			return err
+		}
+		lines, began := firstLines(b.lines.Bytes(), b.portion.bytes), time.Now()
+		if err := file.Finish(ctx, b.own.Upload, lines); err != nil {
+			return b.portion.failed(nil, len(lines), time.Since(began), err)
+		}
+		took := time.Since(began)
+		b.own.File, b.own.Upload = "", ""
+		if err := b.saveWriter(ctx); err != nil {
+			return err
+		}
+		if b.lines.Next(len(lines)); b.lines.Len() > 0 {
+			b.portion.taken(took)
+		}
+		return nil
+	})
+}
+
+// firstLines returns whole lines, up to the one that reaches the given length.
+func firstLines(lines []byte, length int) []byte {
+	if length >= len(lines) {
+		return lines
+	}
+	return lines[:length+bytes.IndexByte(lines[length:], '\n')+1]
+}
+
+// begin starts the upload of the run's present file, and names it in writerObject.
+func (b *bucket) begin(ctx context.Context, extension string) (objects.Path, error) {
+	name := fileName(b.own.Run, b.files, extension)
+	file := b.dir.Join(name)
+	upload, err := file.Begin(ctx)
+	if err != nil {
+		return file, err
+	}
+	b.own.File, b.own.Upload = name, upload
+	return file, b.saveWriter(ctx)
+}
+
+// write calls try until it succeeds, and settles each failure first.
+func (b *bucket) write(ctx context.Context, try func() error) error {
+	tried := false
+	return b.retry(ctx, func() error {
+		if tried {
+			if err := b.settle(ctx); err != nil {
+				return err
+			}
+		}
+		tried = true
+		return try()
+	})
+}
+
+// settle follows a try that has failed. It ends that one's upload, which could otherwise appear late.
+// It ends the run unless the bucket is as that left it. The next finds out why.
 func (b *bucket) settle(ctx context.Context) error {
 	if err := b.abort(ctx, b.own); err != nil {
 		return err
@@ -285,8 +243,8 @@ func (b *bucket) settle(ctx context.Context) error {
 	found, version, err := b.readWriter(ctx)
 	if err != nil {
 		return err
-	} else if found.Run != b.own.Run {
-		return fmt.Errorf("%s: %w", b.dir, errTakenOver)
+	} else if found.Run != b.own.Run || found.Step < b.arrived.Step {
+		return backoff.Permanent(fmt.Errorf("%w: another sink has taken %s over, or it has been removed or put back", errInterrupted, b.dir))
 	}
 	b.version = version
 	return nil

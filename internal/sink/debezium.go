@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
@@ -28,8 +30,8 @@ type event struct {
 }
 
 type eventRow struct {
-	Key   string  `json:"key"`
-	Value *string `json:"value"`
+	Key   string `json:"key"`
+	Value string `json:"value"`
 }
 
 type eventSource struct {
@@ -41,6 +43,8 @@ type eventSource struct {
 	Database  string           `json:"db"`
 	Table     string           `json:"table"`
 	Timestamp region.Timestamp `json:"commit_timestamp,string"`
+	// Hex names the rows, of before and after, whose value is no text, since text may look like hex too.
+	Hex string `json:"hex"`
 }
 
 func (f Format) event(c region.Change) *event {
@@ -49,19 +53,31 @@ func (f Format) event(c region.Change) *event {
 		Version: f.Release, Connector: "quarry", Name: f.Subscription, Millis: c.Timestamp.Time().UnixMilli(),
 		Snapshot: strconv.FormatBool(c.Before.Contents), Database: "quarry", Table: f.Subscription, Timestamp: c.Timestamp,
 	}}
+	var inHex []string
+	row := func(name string, value []byte) *eventRow {
+		// Most databases' text has no room for a NUL.
+		if utf8.Valid(value) && bytes.IndexByte(value, 0) < 0 {
+			return &eventRow{key, string(value)}
+		}
+		inHex = append(inHex, name)
+		return &eventRow{key, keytext.Format(value)}
+	}
 	if c.Before.Existed {
-		e.Op, e.Before = "u", &eventRow{key, new(keytext.Format(c.Before.Value))}
+		e.Op, e.Before = "u", row("before", c.Before.Value)
 	} else if c.Before.Contents {
 		e.Op = "r"
 	}
-	if !c.Deleted {
-		e.After = &eventRow{key, new(keytext.Format(c.Value))}
-	} else if e.Op = "d"; e.Before == nil {
-		// Readers take a delete's key from here, even if it had no value.
-		e.Before = &eventRow{Key: key}
+	if c.Deleted {
+		e.Op = "d"
+	} else {
+		e.After = row("after", c.Value)
 	}
+	e.Source.Hex = strings.Join(inHex, ",")
 	return e
 }
+
+// omits says that a change has no event. Readers that keep totals would take a row away for the delete of a key that had none.
+func (f Format) omits(c region.Change) bool { return f.Debezium && c.Deleted && !c.Before.Existed }
 
 // schema describes a record to Kafka Connect's JSON converter, which by default takes none without.
 type schema struct {
@@ -88,6 +104,7 @@ var (
 		{Type: "struct", Name: "quarry.Source", Field: "source", Fields: []schema{
 			required("string", "version"), required("string", "connector"), required("string", "name"), required("int64", "ts_ms"),
 			required("string", "snapshot"), required("string", "db"), required("string", "table"), required("string", "commit_timestamp"),
+			{Type: "string", Field: "hex", Optional: true},
 		}},
 		required("string", "op"), {Type: "int64", Field: "ts_ms", Optional: true},
 	}})
@@ -108,7 +125,7 @@ func withSchema(opening string, payload any) []byte {
 
 func eventKey(text string) []byte { return withSchema(keyOpening, map[string]string{"key": text}) }
 
-// recordKey returns a key as Kafka gets it.
+// recordKey returns a key as Kafka gets it. Readers know a row by that, and it chooses the partition, so its form can never change.
 func (f Format) recordKey(key []byte) []byte {
 	if f.Debezium {
 		return eventKey(keytext.Format(key))

@@ -57,7 +57,7 @@ func changesOfEachKind() []region.Change {
 		{Key: key, Value: []byte("old"), Timestamp: 2 << 18, Before: &region.Before{}},
 		{Key: key, Value: []byte{}, Timestamp: 3 << 18, Before: old},
 		{Key: key, Deleted: true, Timestamp: 4 << 18, Before: &region.Before{Value: []byte{}, Existed: true}},
-		{Key: key, Deleted: true, Timestamp: 5 << 18, Before: &region.Before{}},
+		{Key: key, Value: []byte("\xff"), Timestamp: 5 << 18, Before: &region.Before{}},
 	}
 }
 
@@ -91,7 +91,7 @@ func TestKafkaGetsDebeziumsEventsAndTombstones(t *testing.T) {
 		"k c <nil> map[key:k value:old] false 2 524288",
 		"k u map[key:k value:old] map[key:k value:] false 3 786432",
 		"k d map[key:k value:] <nil> false 4 1048576", "k tombstone",
-		"k d map[key:k value:<nil>] <nil> false 5 1310720", "k tombstone",
+		"k c <nil> map[key:k value:0xff] false 5 1310720",
 		"0xquarry-resolved users tombstone",
 	}, got)
 

@@ -20,11 +20,11 @@ import (
 
 var (
 	// errLost ends a run, so that the next begins at the checkpoint.
-	errLost = errors.New("the destination has lost changes that it had acknowledged: those after the checkpoint are sent again, and any before it are gone")
+	errLost = errors.New("the destination has lost changes that it had acknowledged: those after the checkpoint are sent again, if it has all before that")
 	// errInterrupted does too, for a destination that forgets what was not synced.
 	errInterrupted = errors.New("the destination cannot take changes now")
 	// errRemade is final, since the new topic lacks all that was sent so far.
-	errRemade = errors.New("the topic has been deleted and made again")
+	errRemade = errors.New("the topic has been deleted and made again, and lacks what was sent so far: " + fillGap(0))
 )
 
 // passing are the only errors after which a run begins again, or the cluster is asked again.
@@ -36,13 +36,16 @@ var (
 	tooLong  = []error{kerr.MessageTooLarge, kerr.RecordListTooLarge, status(http.StatusRequestEntityTooLarge)}
 	rejected = append([]error{kerr.InvalidRecord, errRejected}, tooLong...)
 	final    = append([]error{
-		errLost, errRemade, errTakenOver, objects.ErrRefused,
+		errLost, errRemade, objects.ErrRefused,
 		kerr.SaslAuthenticationFailed, kerr.UnsupportedSaslMechanism, kerr.IllegalSaslState,
 		kerr.TopicAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed, kerr.ClusterAuthorizationFailed,
 		kerr.InvalidTopicException, kerr.InvalidTimestamp, kerr.InvalidRequiredAcks, kerr.InvalidTransactionTimeout,
 		kerr.UnsupportedVersion, kerr.UnsupportedForMessageFormat, kerr.UnsupportedCompressionType, kerr.PolicyViolation,
 	}, rejected...)
 )
+
+// fenced are the brokers' answers to a producer whose transactional ID another has taken.
+var fenced = []error{kerr.ProducerFenced, kerr.InvalidProducerEpoch}
 
 // turnedAway are a webhook's answers that say nothing of the request's lines.
 var turnedAway = []error{

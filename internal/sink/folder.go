@@ -2,6 +2,7 @@ package sink
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,7 +21,7 @@ const (
 	fileBytes     = 64 << 20
 	stagingPrefix = ".staging-"
 	partPrefix    = "part-"
-	// markedDir has a folder named for the last marker's timestamp, since readers may read and delete every file.
+	// markedDir has a folder named for the last timestamp that was synced, since readers may read and delete every file.
 	markedDir = ".marked"
 )
 
@@ -28,11 +29,13 @@ const (
 //
 // Each is written in the run's own staging folder, and then moved into place. A run removes
 // the staging folders of earlier ones, so a sink that was frozen and replaced can add nothing.
+//
+// Within the staging folder it works in one that is renamed after each file. So it can add nothing to an earlier state of the folder either.
 type folder struct {
 	// dir is root, or a part's folder in it.
 	root, dir, staging, subscription string
 	source                           Source
-	run, marked                      region.Timestamp
+	run, marked, noted               region.Timestamp
 	files                            int
 	id                               uint64
 
@@ -52,16 +55,22 @@ func fileName(run region.Timestamp, number int, extension string) string {
 func (f *folder) ForPart(index int) (Destination, bool) { return f.part(index), true }
 
 func (f *folder) part(index int) *folder {
-	return &folder{root: f.root, dir: filepath.Join(f.root, partName(index)), subscription: f.subscription, source: f.source}
+	return &folder{root: f.root, dir: filepath.Join(f.root, partName(index)), subscription: f.subscription, source: f.source, id: f.id}
 }
 
 func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
-	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
+	if err := f.checkID(); err != nil {
+		return err
+	}
 	if err := f.claim(make([]region.Timestamp, f.parts())); err != nil {
 		return err
 	}
-	if err := makeDurably(f.staging); err != nil {
+	if err := f.stamp(); err != nil {
 		return err
+	}
+	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
+	if err := makeDurably(f.drafts(f.files)); err != nil {
+		return f.explain(err)
 	}
 	// Only what was there before owns succeeded is known to be an earlier run's.
 	entries, err := os.ReadDir(f.dir)
@@ -74,10 +83,26 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 		}
 	}
 	f.marked = f.lastMarker(entries)
-	return err
+	f.noted = f.marked
+	_, errStamp := f.checkStamp() // Another's sink may have begun before this one had fenced it.
+	return cmp.Or(err, errStamp)
 }
 
-// lastMarker returns 0 if there is no trace of one. markedDir is not synced, and older folders lack it.
+// drafts is where the run works once it has published so many files.
+func (f *folder) drafts(files int) string { return filepath.Join(f.staging, strconv.Itoa(files)) }
+
+func (f *folder) String() string { return f.dir }
+func (f *folder) left() holding  { return holding{Through: f.noted} }
+
+func (f *folder) holds(context.Context, holding) (holding, error) {
+	entries, err := os.ReadDir(f.dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return holding{}, err
+	}
+	return holding{Through: f.lastMarker(entries)}, f.checkID()
+}
+
+// lastMarker returns 0 if there is no trace of one. Older folders lack markedDir, or did not sync it.
 func (f *folder) lastMarker(entries []os.DirEntry) (noted region.Timestamp) {
 	notes, _ := os.ReadDir(filepath.Join(f.dir, markedDir))
 	for _, note := range notes {
@@ -107,7 +132,7 @@ func removeStaging(dir string) error {
 	}
 }
 
-func (f *folder) Write(ctx context.Context, changes []region.Change) error {
+func (f *folder) Write(_ context.Context, changes []region.Change) error {
 	if err := f.begin(); err != nil {
 		return err
 	}
@@ -122,20 +147,26 @@ func (f *folder) Write(ctx context.Context, changes []region.Change) error {
 	if f.written < fileBytes {
 		return nil
 	}
-	return f.Sync(ctx, 0)
+	return f.publish("jsonl")
 }
 
-func (f *folder) Sync(context.Context, region.Timestamp) error {
-	if f.file == nil {
-		return nil
+func (f *folder) Sync(_ context.Context, resolved region.Timestamp) error {
+	if f.file != nil {
+		if err := f.publish("jsonl"); err != nil {
+			return err
+		}
 	}
-	return f.publish("jsonl")
+	return f.explain(f.note(resolved))
 }
 
 // note adds an entry to markedDir, and then removes those that it had.
 func (f *folder) note(resolved region.Timestamp) error {
-	draft, dir, name := filepath.Join(f.staging, markedDir), filepath.Join(f.dir, markedDir), fmt.Sprint(uint64(resolved))
-	if err := os.Mkdir(dir, 0o777); err != nil && !errors.Is(err, os.ErrExist) {
+	resolved = max(resolved, f.noted)
+	draft, dir, name := filepath.Join(f.drafts(f.files), markedDir), filepath.Join(f.dir, markedDir), fmt.Sprint(uint64(resolved))
+	if _, err := os.Stat(f.drafts(f.files)); err != nil {
+		return err
+	}
+	if err := makeDurably(dir); err != nil {
 		return err
 	}
 	earlier, err := os.ReadDir(dir)
@@ -148,6 +179,10 @@ func (f *folder) note(resolved region.Timestamp) error {
 	if err := os.Rename(draft, filepath.Join(dir, name)); err != nil {
 		return err
 	}
+	if err := syncDir(dir); err != nil {
+		return err
+	}
+	f.noted = resolved
 	for _, entry := range earlier {
 		_ = os.Remove(filepath.Join(dir, entry.Name())) // Otherwise the next marker does.
 	}
@@ -169,27 +204,42 @@ func (f *folder) Mark(_ context.Context, resolved region.Timestamp) error {
 
 func (f *folder) begin() (err error) {
 	if f.file == nil {
-		f.file, err = os.Create(filepath.Join(f.staging, "next"))
+		f.file, err = os.Create(filepath.Join(f.drafts(f.files), "next"))
 		f.buffer.Reset(f.file)
 	}
 	return f.explain(err)
 }
 
 func (f *folder) publish(extension string) error {
-	file := f.file
-	f.file, f.written, f.files = nil, 0, f.files+1
-	if err := errors.Join(f.buffer.Flush(), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), filepath.Join(f.dir, fileName(f.run, f.files, extension))); err != nil {
+	file, name := f.file, filepath.Join(f.dir, fileName(f.run, f.files+1, extension))
+	f.file, f.written = nil, 0
+	if err := errors.Join(f.buffer.Flush(), file.Sync(), checkNamed(file), file.Close()); err != nil {
 		return f.explain(err)
 	}
-	return syncDir(f.dir)
+	if err := os.Rename(file.Name(), name); err != nil {
+		return f.explain(err)
+	}
+	if err := syncDir(f.dir); err != nil {
+		return f.explain(err)
+	}
+	f.files++
+	return f.explain(os.Rename(f.drafts(f.files-1), f.drafts(f.files)))
 }
 
+// checkNamed is os.ErrNotExist if a file's name now stands for another, such as a copy from when it was half written.
+func checkNamed(file *os.File) error {
+	own, errOwn := file.Stat()
+	named, errNamed := os.Stat(file.Name())
+	if err := errors.Join(errOwn, errNamed); err != nil || os.SameFile(own, named) {
+		return err
+	}
+	return fmt.Errorf("%s: %w", file.Name(), os.ErrNotExist)
+}
+
+// explain ends only the run if its staging folder is gone. The next finds out why.
 func (f *folder) explain(err error) error {
 	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("another sink has taken %s over, or it has been removed: %w", f.dir, err)
+		return fmt.Errorf("%w: another sink has taken %s over, or it has been removed or put back: %w", errInterrupted, f.dir, err)
 	}
 	return err
 }

@@ -22,8 +22,14 @@ const ownerDir = ".subscription"
 // idDir has one entry with a random name, since a folder may have several paths, and one path be another folder on each machine.
 const idDir = ".id"
 
+// stampName has one entry, whose name is the stamp of a Lineage.
+const stampName = ".restored"
+
 func (f *folder) Check(_ context.Context, source Source) error {
 	f.source = source.byParts()
+	if _, err := f.checkStamp(); err != nil {
+		return err
+	}
 	markers := f.lastMarkers(f.parts())
 	if err := source.checkMarked("parts of "+f.root, markers[:f.parts()]); err != nil {
 		return err
@@ -42,6 +48,37 @@ func (f *folder) Check(_ context.Context, source Source) error {
 }
 
 func (f *folder) ID() uint64 { return f.id }
+
+// checkID refuses whatever else has come to be at the path since Check.
+func (f *folder) checkID() error {
+	name, err := onlyEntry(filepath.Join(f.root, idDir))
+	if err == nil && f.id != 0 && destinationID(name) != f.id {
+		return replaced(f.root)
+	}
+	return err
+}
+
+func (f *folder) checkStamp() (found string, err error) {
+	if found, err = onlyEntry(filepath.Join(f.root, stampName)); err != nil {
+		return "", err
+	}
+	return found, f.source.checkStamp(f.root, found)
+}
+
+// stamp leaves the cluster's, unless another has left one meanwhile.
+func (f *folder) stamp() error {
+	found, err := f.checkStamp()
+	dir, own := filepath.Join(f.root, stampName), f.source.Lineage.stamp()
+	switch {
+	case err != nil || found == own:
+		return err
+	case found == "":
+		_, err = firstEntry(dir, own)
+	default:
+		err = os.Rename(filepath.Join(dir, found), filepath.Join(dir, own))
+	}
+	return f.explain(errors.Join(err, syncDir(dir), syncDir(f.root)))
+}
 
 func (f *folder) hasOwner() bool {
 	entries, _ := os.ReadDir(f.root)
@@ -142,8 +179,15 @@ func firstEntry(dir, name string) (string, error) {
 	if err := os.Rename(draft, dir); !errors.Is(err, os.ErrExist) {
 		return name, err
 	}
+	return onlyEntry(dir)
+}
+
+// onlyEntry returns the name of the entry that firstEntry made, or nothing.
+func onlyEntry(dir string) (string, error) {
 	entries, err := os.ReadDir(dir)
-	if len(entries) == 0 {
+	if errors.Is(err, os.ErrNotExist) {
+		return "", nil
+	} else if len(entries) == 0 {
 		return "", err
 	}
 	return entries[len(entries)-1].Name(), err

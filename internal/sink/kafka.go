@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"strconv"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"quarry.example/quarry/region"
@@ -17,10 +18,12 @@ import (
 const (
 	timestampHeader, resolvedHeader, subscriptionHeader = "quarry-timestamp", "quarry-resolved", "quarry-subscription"
 	sourceHeader, partitionsHeader, beforeHeader        = "quarry-subscription-id", "quarry-partitions", "quarry-before"
+	// restoredHeader has the stamp of a Lineage, unless that is empty.
+	restoredHeader = "quarry-restored"
 	// resolvedKey and the subscription's name are the key of every marker, since a compacted topic takes no record without one.
 	resolvedKey = "\xffquarry-resolved "
 	// recordBytes is more than a record has beside its key, its value and the subscription's name.
-	recordBytes = 170
+	recordBytes = 210
 	// firstPortion is short, since the client takes long to give up on a request that the link is too slow for.
 	firstPortion = 64 << 10
 	// usualPatience is how long the client gives a request to be written. mostPatience keeps a transaction within the brokers' usual 15 minutes.
@@ -39,8 +42,13 @@ type kafka struct {
 	producer *producer
 	portion  portion
 	patience time.Duration
-	// ends has the offset after each partition's last committed record.
+	// ends has the highest offset at which each partition has been seen to end.
 	ends map[int32]int64
+	// synced is ends as it was at the last Sync, and marked the run's last marker.
+	synced map[int32]int64
+	marked region.Timestamp
+	// gutted says that the topic has lost records from before the last Sync.
+	gutted bool
 }
 
 func (k *kafka) ForPart(index int) (Destination, bool) {
@@ -50,8 +58,12 @@ func (k *kafka) ForPart(index int) (Destination, bool) {
 // Check repeats inherited markers as the subscription's own. Otherwise a sink that ended between its first checkpoint and its
 // first marker could not show that it has left no gap.
 func (k *kafka) Check(ctx context.Context, source Source) error {
-	defer func() { k.source.After = 0 }() // The operator spoke only of the topic as it was at the start.
-	if err := k.topic.Check(ctx, source); err != nil || !k.inherited {
+	if err := k.topic.Check(ctx, source); err != nil {
+		return err
+	}
+	// The operator spoke only of the topic as it was at the start, and what that showed need not be shown again.
+	k.source.After, k.source.NeedsFreshReaders, k.source.Destination, k.source.Spread = 0, false, k.ID(), k.keyed
+	if err := k.fencePredecessors(ctx); err != nil || !k.inherited {
 		return err
 	}
 	noPart := &kafka{topic: k.topic, part: -1}
@@ -68,9 +80,41 @@ func (k *kafka) Check(ctx context.Context, source Source) error {
 }
 
 func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error) error {
-	k.owns, k.patience, k.ends = owns, usualPatience, map[int32]int64{}
+	k.owns, k.patience, k.ends, k.synced = owns, usualPatience, map[int32]int64{}, nil
 	k.portion = portion{bytes: min(firstPortion, k.maxBytes), most: k.maxBytes, budget: usualPatience / 2}
 	return retry(ctx, k.logger, "Kafka", func() error { return k.connect(ctx) })
+}
+
+// left is more than any topic holds once this one has been seen to lose records, since later ones would make up their number.
+func (k *kafka) left() holding {
+	left := k.holding(k.marked, k.synced)
+	if k.gutted {
+		left.Records = math.MaxUint64
+	}
+	return left
+}
+
+// checkEnds is errLost if a partition ends earlier than the run has seen it to. Otherwise it notes where they end.
+func (k *kafka) checkEnds(ctx context.Context) error {
+	keyed, err := k.describeKeyed(ctx, k.producer.client)
+	if err != nil {
+		return err
+	}
+	ends, err := k.offsets(ctx, k.producer.client, latest, keyed)
+	if err == nil {
+		err = k.noteLoss(checkOffsets(ends, k.ends))
+	}
+	if err == nil {
+		maps.Copy(k.ends, ends)
+	}
+	return err
+}
+
+func (k *kafka) noteLoss(err error) error {
+	if loss, is := errors.AsType[lossError](err); is {
+		k.gutted = k.gutted || checkOffsets(loss.found, k.synced) != nil
+	}
+	return err
 }
 
 // connect fences every other producer of the part. It asks owns first, so as not to disturb a successor, and again
@@ -82,10 +126,16 @@ func (k *kafka) connect(ctx context.Context) (err error) {
 	if err := k.owns(); err != nil {
 		return backoff.Permanent(err)
 	}
-	if k.producer, err = newProducer(ctx, &k.topic, k.transactionalID(strconv.Itoa(k.part)), k.patience); err != nil {
+	if k.producer, err = newProducer(ctx, &k.topic, k.transactionalID(string(k.subscription), strconv.Itoa(k.part)), k.patience); err != nil {
 		return err
 	}
-	return backoff.Permanent(k.owns())
+	if err := k.owns(); err != nil {
+		return backoff.Permanent(err)
+	}
+	if err = k.checkEnds(ctx); err != nil {
+		k.Close()
+	}
+	return err
 }
 
 func (k *kafka) Write(ctx context.Context, changes []region.Change) error {
@@ -113,11 +163,11 @@ func (k *kafka) writePortion(ctx context.Context, changes []region.Change) (int,
 
 // records returns those of the first portion of the changes, and how many changes that has.
 func (k *kafka) records(changes []region.Change) (records []kgo.Record, count, bytes int) {
-	format, spread, source := k.source.Format, k.spread(), k.signature()
+	format, spread, source, stamp := k.source.Format, k.spread(), k.signature(), k.stamp()
 	for _, c := range changes {
 		key, values, size := format.recordKey(c.Key), format.recordValues(c), 0
 		digits := strconv.AppendUint(make([]byte, 0, 20), uint64(c.Timestamp), 10)
-		headers := []kgo.RecordHeader{{Key: timestampHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription}, spread, source}
+		headers := append([]kgo.RecordHeader{{Key: timestampHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription}, spread, source}, stamp...)
 		if c.Before != nil && !format.Debezium {
 			before := kgo.RecordHeader{Key: beforeHeader}
 			if c.Before.Existed {
@@ -150,17 +200,40 @@ func (k *kafka) signature() kgo.RecordHeader {
 	return kgo.RecordHeader{Key: sourceHeader, Value: []byte(k.source.String())}
 }
 
-func (*kafka) Sync(context.Context, region.Timestamp) error { return nil }
+func (k *kafka) stamp() []kgo.RecordHeader {
+	if stamp := k.source.Lineage.stamp(); stamp != "" {
+		return []kgo.RecordHeader{{Key: restoredHeader, Value: []byte(stamp)}}
+	}
+	return nil
+}
+
+// Sync has nothing left to write. It asks whether all is still there, since a marker that was aborted would still be read by some.
+func (k *kafka) Sync(ctx context.Context, _ region.Timestamp) error {
+	err := retry(ctx, k.logger, "Kafka", func() error {
+		if err := k.connect(ctx); err != nil {
+			return err
+		}
+		return k.checkEnds(ctx)
+	})
+	if err == nil {
+		k.synced = maps.Clone(k.ends)
+	}
+	return err
+}
 
 func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
-	return k.markEach(ctx, func(int32) region.Timestamp { return resolved })
+	err := k.markEach(ctx, func(int32) region.Timestamp { return resolved })
+	if err == nil {
+		k.marked = resolved
+	}
+	return err
 }
 
 func (k *kafka) marker(partition int32, resolved region.Timestamp) kgo.Record {
 	digits := strconv.AppendUint(nil, uint64(resolved), 10)
 	headers := []kgo.RecordHeader{{Key: resolvedHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription}, k.signature(), k.spread()}
 	key, value := k.source.Format.marker(string(k.subscription), digits)
-	return kgo.Record{Key: key, Value: value, Headers: headers, Partition: partition}
+	return kgo.Record{Key: key, Value: value, Headers: append(headers, k.stamp()...), Partition: partition}
 }
 
 func (k *kafka) markEach(ctx context.Context, resolved func(partition int32) region.Timestamp) error {
@@ -187,12 +260,12 @@ func (k *kafka) commit(ctx context.Context, records []kgo.Record) error {
 	if err := k.connect(ctx); err != nil {
 		return err
 	}
-	err := k.producer.transact(ctx, records, k.ends)
+	err := k.noteLoss(k.producer.transact(ctx, records, k.ends))
 	if err != nil {
 		k.Close()
 	}
-	if errors.Is(err, kerr.ProducerFenced) || errors.Is(err, kerr.InvalidProducerEpoch) {
-		// Another subscription of this name may have begun together with this one.
+	if isAny(err, fenced) {
+		// Another subscription of this name, or another cluster, may have begun together with this one.
 		again := k.topic
 		if err := again.Check(ctx, k.source); err != nil {
 			return backoff.Permanent(err)

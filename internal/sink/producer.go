@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -105,10 +106,12 @@ func (p *producer) transact(life context.Context, records []kgo.Record, ends map
 		return err
 	}
 	// Sequence numbers may begin again with each transaction, so that only its offset shows a gap before it.
-	for i := range records {
-		if r := &records[i]; r.Offset >= 0 && r.Offset < ends[r.Partition] {
-			return fmt.Errorf("%w: partition %d has gone back from offset %d to %d", errLost, r.Partition, ends[r.Partition], r.Offset)
-		}
+	firsts := map[int32]int64{}
+	for _, r := range slices.Backward(records) {
+		firsts[r.Partition] = r.Offset
+	}
+	if err := checkOffsets(firsts, ends); err != nil {
+		return err
 	}
 	if err := p.client.EndTransaction(ctx, kgo.TryCommit); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -119,11 +122,36 @@ func (p *producer) transact(life context.Context, records []kgo.Record, ends map
 	return nil
 }
 
-// abort ends the open transaction, which holds up the topic's readers. Unlike EndTxn, a new epoch also
-// fences the records that are still on their way. It can also abort a transaction of a successor, which then repeats that.
+// lossError is errLost, with the offsets at which some partitions were found to end.
+type lossError struct {
+	error
+	found map[int32]int64
+}
+
+func (e lossError) Unwrap() error { return e.error }
+
+// checkOffsets is a lossError if a partition was found to end earlier than it did.
+func checkOffsets(found, ends map[int32]int64) error {
+	for partition, offset := range found {
+		if offset >= 0 && offset < ends[partition] {
+			return lossError{fmt.Errorf("%w: partition %d has gone back from offset %d to %d", errLost, partition, ends[partition], offset), found}
+		}
+	}
+	return nil
+}
+
+// abort ends the open transaction, which holds up the topic's readers. A new epoch then fences the records that are still on their way.
+// The brokers would end a successor's transaction for that, so it is not asked for once they have said that there is one.
 func (p *producer) abort(ctx context.Context, number int64, epoch int16) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortWait)
 	defer cancel()
+	soon, cancel := context.WithTimeout(ctx, abortWait/2)
+	defer cancel()
+	end := kmsg.NewPtrEndTxnRequest()
+	end.TransactionalID, end.ProducerID, end.ProducerEpoch = p.id, number, epoch
+	if answer, err := end.RequestWith(soon, p.client); err == nil && isAny(kerr.ErrorForCode(answer.ErrorCode), fenced) {
+		return
+	}
 	request := kmsg.NewPtrInitProducerIDRequest()
 	request.TransactionalID, request.TransactionTimeoutMillis = &p.id, int32(2*p.limit.Milliseconds())
 	request.ProducerID, request.ProducerEpoch = number, epoch

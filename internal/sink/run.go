@@ -1,7 +1,9 @@
 package sink
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +22,8 @@ type run struct {
 	// listed is the whole subscription, as last seen.
 	listed client.NamedSubscription
 	marked region.Timestamp
+	// held is the most that the destination is known to have held at a checkpoint.
+	held holding
 	// token is taken only once, so that a sink that has been replaced cannot take the subscription back.
 	token uint64
 }
@@ -71,6 +75,8 @@ func (s *run) send(life context.Context, options client.SubscribeOptions) error 
 	}
 	defer func() { _ = feed.Close() }() // It has no checkpoint to save.
 	defer s.to.Close()
+	s.feeds.Add(1)
+	defer s.feeds.Add(-1)
 	saved := s.aimedHere(s.listed.Renewal(feed.FencingToken(), feed.After()))
 	waiting := newQueue()
 	group.Go(func() error { return waiting.fill(feed) })
@@ -89,22 +95,18 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	if !s.mayHaveMarked(s.to.Marked(), saved.Checkpoint) {
 		return anothers("the destination")
 	}
-	if table, is := s.to.(*table); is {
-		// It is ahead of the checkpoint whenever a sink ends between the two.
-		return table.checkResumes(saved.Checkpoint, s.listed.WithContents)
-	}
-	if s.to.Marked() > saved.Checkpoint {
-		s.Logger.Warn("the destination's last marker is past the checkpoint, and the changes between are not sent again", "marker", s.to.Marked())
+	if err := s.timed(func() error { return s.checkContinues(ctx, saved.Checkpoint) }); err != nil {
+		return err
 	}
 	s.marked = max(s.marked, s.to.Marked())
-	return nil
+	return s.saveHolding(ctx, saved)
 }
 
-// mayHaveMarked tells the subscription from an earlier one where no ID does. Its own markers follow its contents, and pass
-// its checkpoint only when a restore has lowered that.
+// mayHaveMarked tells the subscription from an earlier one where no ID does. That is needed until a sink has been let in and
+// has saved a bookmark. Before then its own markers follow its contents, and pass its checkpoint only when a restore has lowered that.
 func (s *run) mayHaveMarked(marker, checkpoint region.Timestamp) bool {
 	switch {
-	case s.listed.ID != 0:
+	case s.listed.ID != 0, hasBookmark(s.listed):
 		return true
 	case s.listed.WithContents && s.listed.Checkpoint == checkpoint:
 		return marker == 0
@@ -117,11 +119,21 @@ func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubsc
 	if err := s.open(ctx, saved); err != nil {
 		return err
 	}
-	s.Logger.Info("sending changes", "subscription", s.Name, "part", s.part, "after", saved.Checkpoint)
+	s.Logger.Info("sending changes", "subscription", s.Name, "part", s.part, "after", max(saved.Checkpoint, s.to.Marked()))
+	err := s.pass(ctx, waiting, &saved)
+	if errors.Is(err, errLost) {
+		// What was written since may hide the loss from the next run.
+		return cmp.Or(s.saveHolding(ctx, saved), err)
+	}
+	return err
+}
+
+// pass gives the destination all that comes, and keeps saved at the last checkpoint for which that was synced.
+func (s *run) pass(ctx context.Context, waiting *queue, saved *client.NamedSubscription) error {
 	for covered := s.to.Marked(); ; {
 		batch, size, err := waiting.take(ctx)
-		// After a restore the checkpoint is behind the markers.
-		batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp <= covered && s.to.Covers(c) })
+		// The destination is ahead of the checkpoint after a restore, or if a sink has ended between the two.
+		batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp <= covered && s.to.Covers(c) || s.Format.omits(c) })
 		if err == nil && len(batch.Changes) > 0 {
 			err = s.timed(func() error { return s.to.Write(ctx, batch.Changes) })
 		}
@@ -132,19 +144,19 @@ func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubsc
 		s.bytes.Add(uint64(size))
 		// Contents are sent again until the checkpoint has risen, so the first timestamp itself is never marked.
 		if batch.Resolved > saved.Checkpoint {
-			saved.Checkpoint = batch.Resolved
-			if err := s.resolve(ctx, saved); err != nil {
+			if err := s.resolve(ctx, saved, batch.Resolved); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (s *run) resolve(ctx context.Context, saved client.NamedSubscription) error {
-	if err := s.timed(func() error { return s.to.Sync(ctx, saved.Checkpoint) }); err != nil {
+func (s *run) resolve(ctx context.Context, saved *client.NamedSubscription, resolved region.Timestamp) error {
+	if err := s.timed(func() error { return s.to.Sync(ctx, resolved) }); err != nil {
 		return err
 	}
-	if err := s.save(ctx, saved); err != nil {
+	saved.Checkpoint = resolved
+	if err := s.saveHolding(ctx, *saved); err != nil {
 		return err
 	}
 	switch {

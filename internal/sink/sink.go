@@ -2,6 +2,7 @@
 //
 // At each resolved timestamp the destination is synced, then the checkpoint is saved, and only then is the timestamp
 // marked at the destination. So a restart loses nothing, and repeats nothing that a marker has passed.
+// The checkpoint keeps how far the destination then went, and no run goes on at one that has less: see holding.
 //
 // A subscription with parts has one such run for each, in whichever sink holds the part.
 package sink
@@ -10,6 +11,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,13 +31,14 @@ type Destination interface {
 	// Open begins a run, which Close ends. run is higher than that of any earlier sink of the subscription, if owns
 	// then succeeds. That fails once a later one has begun.
 	Open(ctx context.Context, run region.Timestamp, owns func() error) error
-	// Marked returns the highest marker that the destination is known to have had when it was opened, or 0.
+	// Marked returns the highest marker that the destination is known to have had, or been synced for, when it was opened, or 0.
 	Marked() region.Timestamp
 	// Covers says whether a change at or before Marked has been passed by a marker that its own readers get.
 	Covers(change region.Change) bool
 	// Write takes changes, which are only lent. None may arrive before an earlier one of its key has.
 	Write(ctx context.Context, changes []region.Change) error
-	// Sync returns once all that was written up to a resolved timestamp is safe at the destination.
+	// Sync returns once all that was written up to a resolved timestamp is safe at the destination. It fails if the
+	// destination is no longer the one that was opened, or has lost some of that.
 	Sync(ctx context.Context, resolved region.Timestamp) error
 	// Mark tells every reader of a resolved timestamp.
 	Mark(ctx context.Context, resolved region.Timestamp) error
@@ -59,6 +63,8 @@ type Sink struct {
 
 	changes, bytes, checkpoint atomic.Uint64
 	waitingSince               [region.MaxSubscriptionParts]atomic.Pointer[time.Time]
+	// feeds counts those that are open, each of which renews the subscription.
+	feeds atomic.Int32
 }
 
 // Stats are a sink's figures since it started.
@@ -93,6 +99,11 @@ func (s *Sink) Run(ctx context.Context) error {
 		return err
 	}
 	s.checkpoint.Store(uint64(saved.Checkpoint))
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	renewing.Go(func() { s.keepAlive(ctx, saved) })
 	whole := &run{Sink: s, to: s.To, listed: saved}
 	if err := whole.timed(func() error { return s.check(ctx, saved) }); err != nil {
 		return err
@@ -121,38 +132,53 @@ func (s *Sink) awaitFeed(ctx context.Context, saved client.NamedSubscription) er
 	})
 }
 
-// check waits for the destination and the feed before anything is taken over. Meanwhile it keeps the subscription from expiring.
+// check waits for the destination and the feed before anything is taken over.
 func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error {
 	var ancestors []uint64
 	if err := outlast(ctx, s.Logger, func() (err error) { ancestors, err = s.Client.RestoredFrom(ctx); return err }); err != nil {
 		return err
 	}
-	checked, first := make(chan error, 1), append(ancestors, s.Client.ClusterID())[0]
-	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Ranges: saved.Ranges, Format: s.Format, Checkpoints: map[int]region.Timestamp{0: saved.Checkpoint}}
+	lineage := slices.Concat(ancestors, []uint64{s.Client.ClusterID()})
+	source := Source{ID: saved.ID, Cluster: lineage[0], Lineage: lineage, Name: s.Name, Range: saved.Range, Ranges: saved.Ranges, Format: s.Format, Checkpoints: map[int]region.Timestamp{0: saved.Checkpoint}}
 	if source.OwesContents = saved.WithContents && s.After <= saved.Checkpoint; !source.OwesContents {
 		source.After = s.After
 	}
-	source.NeedsFreshReaders, source.Destination = saved.WithContents && s.After == 0, saved.Destination
+	source.NeedsFreshReaders = (saved.WithContents || saved.Destination == 0) && s.After == 0
+	source.Destination, source.Spread = saved.Destination, int(holdings(saved, false)[0].Spread)
 	for i, part := range saved.Parts {
 		if source.Checkpoints[i] = part.Checkpoint; i > 0 {
 			source.Cuts = append(source.Cuts, part.Range.Start)
 		}
 	}
-	go func() {
-		err := s.To.Check(ctx, source)
-		if err == nil {
-			err = s.awaitFeed(ctx, saved)
+	// A webhook's ID needs no Check, whose request would show the receiver a new source.
+	if _, is := s.To.(*webhook); is {
+		if _, err := s.mustMove(saved); err != nil {
+			return err
 		}
-		checked <- err
-	}()
+	}
+	if err := s.To.Check(ctx, source); err != nil {
+		return err
+	}
+	if err := s.checkHoldings(ctx, saved); err != nil {
+		return err
+	}
+	return s.awaitFeed(ctx, saved)
+}
+
+// keepAlive renews the subscription whenever no feed does, as while the destination or the feed servers are down.
+func (s *Sink) keepAlive(ctx context.Context, saved client.NamedSubscription) {
 	for ttl := saved.TTL; ; {
 		select {
-		case err := <-checked:
-			return err
+		case <-ctx.Done():
+			return
 		case <-time.After(min(ttl/4, 5*time.Second)):
 		}
+		if s.feeds.Load() > 0 {
+			continue
+		}
 		now, err := s.Client.Subscription(ctx, s.Name)
-		if err == nil {
+		// Workers that share its parts renew it too.
+		if err == nil && len(now.Workers) == 0 {
 			renewal := saved.Renewal(0, 0)
 			ttl, renewal.TTL = now.TTL, now.TTL
 			_, err = s.Client.RenewSubscription(ctx, renewal)

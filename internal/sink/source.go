@@ -19,6 +19,7 @@ type Source struct {
 	// ID is 0 if it was made before cluster version 7. Name and Cluster, the ID from before any restore, then stand in.
 	ID, Cluster uint64
 	Name        string
+	Lineage     Lineage
 	Range       region.Range
 	// Ranges, if any, are the only keys of Range that it has.
 	Ranges []region.Range
@@ -31,13 +32,18 @@ type Source struct {
 	After region.Timestamp
 	// OwesContents says that it will begin with the keys that exist. After is then 0.
 	OwesContents bool
-	// NeedsFreshReaders says that it owes its contents, which an earlier one's marker would hide, and that the operator has given no word.
+	// NeedsFreshReaders says that the operator has given no word, and that it owes its contents, which an earlier one's marker would hide,
+	// or has had no destination, and so may not begin where an earlier one left off.
 	NeedsFreshReaders bool
 	// Destination is the subscription's: the ID of where its sinks last sent it, or an even number if another subscriber has moved it on since.
 	// It is 0 until a sink has saved one.
 	Destination uint64
+	// Spread, unless 0, is over how many partitions the keys go at that Destination.
+	Spread int
 
 	apart bool
+	// excused is the stamp that the operator has spoken for.
+	excused string
 }
 
 func (s Source) String() string {
@@ -63,8 +69,13 @@ func (s Source) mayFollow(written string, marked region.Timestamp) bool {
 		return s.After != 0 && marked != 0
 	}
 	continues := s.After != 0 && s.After <= marked
+	return written == s.String() || continues && s.hasKeysOf(written)
+}
+
+// hasKeysOf says whether it has the keys and the format of the source with the given String.
+func (s Source) hasKeysOf(written string) bool {
 	_, keys, _ := strings.Cut(s.String(), "-")
-	return written == s.String() || continues && strings.HasSuffix(written, "-"+keys)
+	return strings.HasSuffix(written, "-"+keys)
 }
 
 // checkMarked refuses to go on from After where only some of the parts or partitions with keys have a marker.
@@ -87,9 +98,7 @@ func (s Source) checkCaughtUp(destination string, id uint64, markers []region.Ti
 			"so it may lack what came before --after: send to a new destination", destination)
 	case lowest != 0 && lowest < s.After:
 		return fmt.Errorf("%s has markers only up to %d, and another destination or subscriber has had the changes since, "+
-			"so it may lack what came between that and --after: "+
-			"send to a new destination. Or create a spare subscription with --after %[2]d, to keep that history, and only if that works, "+
-			"drop this one, create it again with the same --after, give a sink that too, and drop the spare", destination, lowest)
+			"so it may lack what came between that and --after: send to a new destination. To go on with this one, %s", destination, lowest, fillGap(lowest))
 	default:
 		return nil
 	}
@@ -103,8 +112,8 @@ func (s Source) byParts() Source {
 
 func anothers(destination string) error {
 	return fmt.Errorf("%s is for another subscription, perhaps an earlier one of this name, whose markers would hide this one's changes, or has another --format: "+
-		"send to a new one, and have its readers start afresh. If this one continues the same keys and parts, as after a restore, "+
-		"give --after the destination's lowest last marker", destination)
+		"send to a new one, and have its readers start afresh. To continue it with the same keys and parts, as after a restore, and with readers that have kept their copies, "+
+		"create the subscription with the destination's lowest last marker as --after and no --contents, and give its sink that --after too", destination)
 }
 
 func unclaimed(destination string) error {

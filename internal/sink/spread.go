@@ -8,7 +8,7 @@ import (
 // unknownSpread stands for a number of partitions that the records do not show.
 const unknownSpread = 0
 
-// keyedPartitions returns over how many partitions the keys go. That is what the subscription's own records show, or if it
+// keyedPartitions returns over how many partitions the keys go. That is what its checkpoints or its own records show, or if it
 // has none, what all the others' do, since any may have had its keys. The operator's number counts only where they show no single one.
 func (t *topic) keyedPartitions(all []traces) (int, error) {
 	names := map[string]bool{}
@@ -24,6 +24,9 @@ func (t *topic) keyedPartitions(all []traces) (int, error) {
 	for name := range names {
 		shown = append(shown, spreadsOf(name, all)...)
 	}
+	if t.source.Spread != 0 && t.source.Destination == t.ID() {
+		shown = []int{t.source.Spread}
+	}
 	slices.Sort(shown)
 	shown = slices.Compact(shown)
 	certain := len(shown) == 1 && shown[0] != unknownSpread && shown[0] <= len(all)
@@ -36,7 +39,7 @@ func (t *topic) keyedPartitions(all []traces) (int, error) {
 		return shown[0], nil
 	case t.givenSpread != 0:
 		return t.givenSpread, nil
-	case len(shown) == 0:
+	case len(shown) == 0 && (len(all) == 1 || !slices.ContainsFunc(all, func(p traces) bool { return p.cut })):
 		return len(all), nil
 	default:
 		return 0, fmt.Errorf("the records in the topic %s do not show over how many of its %d partitions this subscription's keys have gone, and moving them would break their order: "+

@@ -5,65 +5,56 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"quarry.example/quarry/region"
 )
 
-// A session's changes wait in two tables until a resolved timestamp passes them. Those end with it, and the next run sends the changes again.
-// The planner knows nothing of their size, and must not read the whole copy to join it with them.
-const prepareSession = `
-SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
-SET default_transaction_isolation = 'read committed';
-SET enable_hashjoin = off;
-SET enable_mergejoin = off;
-SET jit = off;
-SET standard_conforming_strings = on;
-CREATE TEMPORARY TABLE quarry_staged_0 (key bytea NOT NULL, value bytea, commit_timestamp bigint NOT NULL);
-CREATE TEMPORARY TABLE quarry_staged_1 (LIKE pg_temp.quarry_staged_0)`
-
+// takeOver also gives a table that the operator has filled its first timestamp, now that the checkpoint is there.
 const takeOver = `
-UPDATE %s SET writer = $1 WHERE id = $2 AND source = $3 AND copy = $4::text::regclass
-RETURNING resolved, EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (SELECT copy UNION SELECT relid FROM pg_partition_tree(copy)))`
+UPDATE {progress} SET writer = {writer}, resolved = coalesce(nullif(resolved, 0), {filled}), restored = {stamp}
+WHERE id = {id} AND source = {source} AND copy = {class} AND restored = ANY (string_to_array({stamps}, ','))
+RETURNING resolved, {untouched},
+	EXISTS (SELECT FROM pg_class WHERE oid IN {parts} AND relpersistence <> 'p'),
+	EXISTS (SELECT FROM pg_class AS part WHERE oid IN {parts} AND relkind = 'r' AND NOT EXISTS (
+		SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+		WHERE indrelid = part.oid AND attname = 'key' AND indisvalid AND indpred IS NULL))`
 
-// advance is one request and so one transaction, which the server ends by itself: a sink that freezes holds no lock. It is given
-// the copy, the table of progress, the copy's ID, the writer, the old and new timestamps, and the copy's name as a string.
-// It divides by zero if there is another writer, or if either table has been put back or swapped for another.
-const advance = `
-LOCK TABLE %[1]s IN ROW EXCLUSIVE MODE;
-WITH owned AS (
-	UPDATE %[2]s SET resolved = %[6]d WHERE id = %[3]d AND writer = %[4]d AND resolved = %[5]d AND copy = '%[7]s'::regclass RETURNING id
-) SELECT 1 / count(*) FROM owned;
-MERGE INTO %[1]s AS copy
-USING (
-	SELECT DISTINCT ON (key) * FROM (TABLE pg_temp.quarry_staged_0 UNION ALL TABLE pg_temp.quarry_staged_1) AS staged
-	WHERE commit_timestamp > %[5]d AND commit_timestamp <= %[6]d ORDER BY key, commit_timestamp DESC
-) AS newest ON copy.key = newest.key
-WHEN MATCHED AND newest.value IS NULL THEN DELETE
-WHEN MATCHED THEN UPDATE SET value = newest.value, commit_timestamp = newest.commit_timestamp
-WHEN NOT MATCHED AND newest.value IS NOT NULL THEN INSERT (key, value, commit_timestamp) VALUES (newest.key, newest.value, newest.commit_timestamp)`
+// addUp reads every row. It finds no row of progress if the run has been replaced. A total that is not for the table's
+// timestamp says nothing: the table is new, or an older sink has written it.
+const addUp = `
+WITH present AS (SELECT coalesce(sum({weight}), 0) AS rows FROM {copy})
+UPDATE {progress} SET total = CASE WHEN totalled = resolved THEN total ELSE rows END, totalled = resolved FROM present WHERE {owned}
+RETURNING total = rows, {files}`
 
 // table keeps a PostgreSQL table that is always the subscription's range as it stood at one resolved timestamp.
 //
 // That timestamp is written in the same transaction as the changes up to it, and before the checkpoint, so it takes the place of a marker.
 // Each run writes a random number beside it, without which no transaction commits.
+//
+// Beside it too is the total of the rows' weights, which shows whether anything else has removed, added or put back rows. Adding them
+// up reads the whole table. So a sink does that once, and again only if the table has become empty or has other files.
 type table struct {
 	database
-	source   Source
-	id       int64
-	conn     *pgx.Conn
+	source Source
+	id     int64
+	// filled, unless 0, is the timestamp as of which the operator has filled it.
+	filled region.Timestamp
+	// files stands for those that it had when it was last added up.
+	files int64
+
+	session  *session
 	writer   int64
 	resolved region.Timestamp
-	// filling is the staged table that takes changes, while the other waits to be passed and emptied. newest has the last timestamp in each.
-	filling int
-	newest  [2]region.Timestamp
-}
-
-func stagedTable(number int) pgx.Identifier {
-	return pgx.Identifier{"pg_temp", fmt.Sprint("quarry_staged_", number)}
+	stage    stage
+	// stuck counts the runs in a row that have ended with changes on the stage, and with the table at stuckAt.
+	stuck   int
+	stuckAt region.Timestamp
 }
 
 func (t *table) ID() uint64                                 { return destinationID(fmt.Sprint("table ", t.id)) }
@@ -72,38 +63,91 @@ func (*table) Covers(region.Change) bool                    { return true }
 func (*table) Mark(context.Context, region.Timestamp) error { return nil }
 func (t *table) ForPart(int) (Destination, bool)            { return new(*t), true }
 
+// fill replaces a statement's words in braces, by those of the table and by more pairs. What it puts in is not read again.
+func (t *table) fill(statement string, more ...string) string {
+	name := t.name.Sanitize()
+	class := literal(name) + "::regclass"
+	parts := "(SELECT " + class + " UNION SELECT relid FROM pg_partition_tree(" + class + "))"
+	files := "(SELECT coalesce(sum(relfilenode::bigint), -1) FROM pg_class WHERE oid IN " + parts + ")"
+	return strings.NewReplacer(slices.Concat(more, []string{
+		"{copy}", name, "{class}", class, "{parts}", parts, "{files}", files, "{progress}", t.progress(),
+		"{id}", fmt.Sprint(t.id), "{writer}", fmt.Sprint(t.writer), "{source}", literal(t.source.String()), "{filled}", fmt.Sprint(uint64(t.filled)),
+		"{stamp}", literal(t.source.Lineage.stamp()), "{stamps}", literal(strings.Join(t.source.stamps(), ",")),
+		"{owned}", fmt.Sprintf("id = %d AND writer = %d AND copy = %s", t.id, t.writer, class),
+		"{untouched}", fmt.Sprintf("(totalled = resolved AND %s = %d AND EXISTS (SELECT FROM %s) = (total <> 0)) IS TRUE", files, t.files, name),
+		"{weight}", "coalesce(commit_timestamp, 0) + 1",
+	})...).Replace(statement)
+}
+
 // Open asks owns before it takes the table, so as not to disturb a successor, and afterwards, since one may have begun meanwhile.
 func (t *table) Open(ctx context.Context, _ region.Timestamp, owns func() error) (err error) {
 	if err := owns(); err != nil {
 		return err
 	}
-	if t.conn, err = pgx.ConnectConfig(ctx, t.config); err == nil {
-		_, err = t.conn.Exec(ctx, prepareSession)
-	}
-	if err != nil {
+	if t.session, err = t.connect(ctx); err != nil {
 		return t.explain(err)
 	}
-	t.writer, t.newest = rand.Int64(), [2]region.Timestamp{}
-	var unlogged bool
-	err = t.conn.QueryRow(ctx, fmt.Sprintf(takeOver, t.progress()), t.writer, t.id, t.source.String(), t.name.Sanitize()).Scan(&t.resolved, &unlogged)
-	switch {
+	t.writer = rand.Int64()
+	var untouched, unlogged, unindexed bool
+	switch err := t.session.ask(ctx, t.fill(takeOver), &t.resolved, &untouched, &unlogged, &unindexed); {
 	case errors.Is(err, pgx.ErrNoRows):
-		return fmt.Errorf("%s has been replaced, or taken by another subscription, since this sink started", t)
+		return fmt.Errorf("%s has been replaced, or taken by another subscription or cluster, since this sink started: start it again to learn what can be done", t)
 	case err != nil:
 		return t.explain(err)
 	case unlogged:
 		return fmt.Errorf("%s is unlogged, so a crash of PostgreSQL empties it: use a new table. If there has been no crash since, ALTER TABLE can SET LOGGED", t)
-	default:
-		return owns()
+	case unindexed:
+		return fmt.Errorf("%s has no index on its keys, so each change would read all of it: ALTER TABLE %s ADD PRIMARY KEY (key)", t, t.name.Sanitize())
+	case !untouched:
+		if err := t.checkRows(ctx); err != nil {
+			return err
+		}
 	}
+	t.filled = 0
+	if err := owns(); err != nil {
+		return err
+	}
+	return t.explain(t.setStage(ctx))
+}
+
+// stuckRuns is how many show that no connection lasts long enough. The sink then keeps to a backlog.
+const stuckRuns = 2
+
+func (t *table) setStage(ctx context.Context) (err error) {
+	if err := t.session.ask(ctx, "DO "+literal(t.fill(dropBacklogs))); err != nil {
+		return err
+	}
+	if t.stuck >= stuckRuns {
+		if t.stage, err = createBacklog(ctx, t.session, t.id, t.writer); codeOf(err) != pgerrcode.InsufficientPrivilege {
+			return err
+		}
+		t.logger.Warn("with the right to create a table beside the copy, the sink could keep what it sends when a connection breaks", "error", err)
+	}
+	t.stage, err = createStaging(ctx, t.session, t.writer)
+	return err
+}
+
+// checkRows refuses a table whose rows are not those that its sinks left.
+func (t *table) checkRows(ctx context.Context) error {
+	var same bool
+	if err := t.session.ask(ctx, t.fill(addUp), &same, &t.files); err != nil {
+		return t.explain(err)
+	} else if !same {
+		return t.rowsDiffer()
+	}
+	return nil
+}
+
+func (t *table) rowsDiffer() error {
+	return fmt.Errorf("%s no longer has the rows that its sink wrote, since something else has emptied or changed it: "+
+		"empty it, drop the subscription, and create that again with --contents", t)
 }
 
 // checkResumes refuses a feed that would leave a gap in the table, as after PostgreSQL has lost commits.
 func (t *table) checkResumes(checkpoint region.Timestamp, withContents bool) error {
 	switch {
 	case t.resolved == 0 && !withContents:
-		return fmt.Errorf("%s is new, and the subscription would not send the keys that exist already: create one with --contents. "+
-			"If you have filled the table with the range as it stood at the checkpoint, give that as --after", t)
+		return fmt.Errorf("%s is new, and the subscription would not send the keys that exist already: create one with --contents", t)
 	case t.resolved != 0 && t.resolved < checkpoint:
 		return fmt.Errorf("%s stands at %d, and the subscription would go on from %d, so the changes between would be missing: "+
 			"create another subscription for the same keys with --after %[2]d, and give its sink that too. "+
@@ -114,46 +158,44 @@ func (t *table) checkResumes(checkpoint region.Timestamp, withContents bool) err
 }
 
 func (t *table) Write(ctx context.Context, changes []region.Change) error {
-	row := make([]any, 3)
-	_, err := t.conn.CopyFrom(ctx, stagedTable(t.filling), []string{"key", "value", "commit_timestamp"},
-		pgx.CopyFromSlice(len(changes), func(i int) ([]any, error) {
-			c := &changes[i]
-			t.newest[t.filling] = max(t.newest[t.filling], c.Timestamp)
-			if row[0], row[1], row[2] = c.Key, c.Value, int64(c.Timestamp); c.Deleted {
-				row[1] = nil
-			}
-			return row, nil
-		}))
-	return t.explain(err)
+	return t.explain(t.stage.add(ctx, t.session, changes))
 }
 
 func (t *table) Sync(ctx context.Context, resolved region.Timestamp) error {
 	if resolved <= t.resolved {
 		return nil
 	}
-	name := t.name.Sanitize()
-	statements := fmt.Sprintf(advance, name, t.progress(), t.id, t.writer, t.resolved, resolved, strings.ReplaceAll(name, "'", "''"))
-	for number, newest := range t.newest {
-		if newest != 0 && newest <= resolved {
-			statements, t.newest[number] = statements+"; TRUNCATE "+stagedTable(number).Sanitize(), 0
-		}
+	commit := func(replacing string) error {
+		return t.stage.commit(ctx, t.session, t.resolved, resolved, func(words ...string) string {
+			return "DO " + literal(t.fill(advance, append(words, "{from}", fmt.Sprint(uint64(t.resolved)), "{to}", fmt.Sprint(uint64(resolved)),
+				"{rows}", fmt.Sprint(t.stage.rows()), "{replacing}", t.fill(replacing))...))
+		})
 	}
-	if t.resolved = resolved; t.newest[1-t.filling] == 0 {
-		t.filling = 1 - t.filling
+	err := commit("false")
+	if code := codeOf(err); code == pgerrcode.UniqueViolation || code == pgerrcode.ExclusionViolation {
+		err = commit(unreferenced)
 	}
-	_, err := t.conn.Exec(ctx, statements)
+	if err == nil {
+		t.resolved, t.patience = resolved, silence
+	}
 	return t.explain(err)
 }
 
 func (t *table) Close() {
-	if t.conn != nil {
-		disconnect(t.conn)
-		t.conn = nil
+	if t.stuck < stuckRuns && t.stuckAt != t.resolved {
+		t.stuck, t.stuckAt = 0, t.resolved
 	}
-}
-
-func disconnect(conn *pgx.Conn) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	_ = conn.Close(ctx) // Nothing is left to commit.
+	if t.stage != nil && t.stage.rows() > 0 {
+		t.stuck++
+	}
+	if lasting, is := t.stage.(*backlog); is {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = t.session.ask(ctx, "SET LOCAL lock_timeout = '100ms'; DROP TABLE "+lasting.name) // Otherwise the next run does.
+	}
+	t.stage = nil
+	if t.session != nil {
+		disconnect(t.session.conn)
+		t.session = nil
+	}
 }

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -39,6 +39,8 @@ type topic struct {
 	keyed int
 	// inherited says that some of the markers are those of a subscription that this one continues.
 	inherited bool
+	// predecessors are the names under which another subscription's sink may still be writing this one's keys, if it is new to the topic.
+	predecessors []string
 }
 
 func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
@@ -90,18 +92,38 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	if err != nil {
 		return err
 	}
+	if err := t.checkStamps(left); err != nil {
+		return err
+	}
 	if err := t.readMarkers(left); err != nil {
 		return err
 	}
 	if source.NeedsFreshReaders && mayHideAnEarlierOne(left) {
-		return fmt.Errorf("the topic %s has lost its beginning, so its readers may hold markers of an earlier subscription of this name, which would hide the contents: "+
-			"send to a new topic. If the name is new here, or the readers have forgotten those markers, give --after the checkpoint from \"quarry subscription list\"", t.name)
+		return fmt.Errorf("the topic %s has lost its beginning, so its readers may hold markers of an earlier subscription of this name, which would hide the contents or pass a gap: "+
+			"send to a new topic. If the name is new here, or the readers have forgotten those markers or have all before the checkpoint, "+
+			"give --after the checkpoint from \"quarry subscription list\"", t.name)
 	}
 	if t.keyed, err = t.keyedPartitions(left); err != nil {
 		return err
 	}
-	keyed, used := t.marks[:t.keyed], slices.ContainsFunc(left, func(p traces) bool { return p.change != nil })
+	keyed, used := t.marks[:t.keyed], slices.ContainsFunc(left, func(p traces) bool { return p.change != nil || p.cut })
 	return cmp.Or(source.checkMarked("partitions of the topic "+t.name, keyed), source.checkCaughtUp("the topic "+t.name, t.ID(), keyed, used))
+}
+
+func (t *topic) checkStamps(left []traces) error {
+	for _, p := range left {
+		last := cmp.Or(p.marker, p.change)
+		if p.change != nil && p.change.Offset > last.Offset {
+			last = p.change
+		}
+		if last == nil {
+			continue
+		}
+		if err := t.source.checkStamp(t.String(), header(last, restoredHeader)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mayHideAnEarlierOne says that no record has the subscription's name, though some that are gone may have had it.
@@ -112,42 +134,78 @@ func mayHideAnEarlierOne(left []traces) bool {
 
 // readMarkers notes each partition's last marker, and refuses any that the source may not follow.
 func (t *topic) readMarkers(left []traces) error {
-	t.marks = make([]region.Timestamp, len(left))
+	t.marks, t.predecessors = make([]region.Timestamp, len(left)), nil
+	names, isNew := map[string]bool{string(t.subscription): true}, true
 	for i, p := range left {
+		for name := range p.writers {
+			names[name] = true
+		}
 		last := cmp.Or(p.marker, p.change)
 		if last == nil {
 			continue
 		}
-		resolved, _ := strconv.ParseUint(header(last, resolvedHeader), 10, 64)
-		t.marks[i] = region.Timestamp(resolved)
+		t.marks[i] = p.resolved()
 		switch written := header(last, sourceHeader); {
 		case t.source.mayFollow(written, t.marks[i]):
-			t.inherited = t.inherited || written != t.source.String()
+			t.inherited, isNew = t.inherited || written != t.source.String(), false
+		case p.marker == nil && p.cut && t.source.hasKeysOf(written):
+			return fmt.Errorf("the topic %s is for another subscription, and no longer shows where that left off, since compaction has removed its markers: %s", t.name, fillGap(0))
 		case written == unnamed:
 			return unclaimed("the topic " + t.name)
 		default:
 			return anothers("the topic " + t.name)
 		}
 	}
+	if isNew || t.inherited {
+		t.predecessors = slices.Sorted(maps.Keys(names))
+	}
 	return nil
 }
 
-func (t *topic) transactionalID(use string) string {
-	return fmt.Sprintf("quarry/%s/%s/%s", t.name, t.subscription, use)
-}
+func (t *topic) String() string { return "the topic " + t.name }
 
-// mayTransact tries the right to the transactional IDs on one that no part has, so it fences nobody.
-func (t *topic) mayTransact(ctx context.Context, brokers *kgo.Client) error {
-	request, id := kmsg.NewPtrInitProducerIDRequest(), t.transactionalID("check")
-	request.TransactionalID, request.TransactionTimeoutMillis = &id, int32(leastLimit.Milliseconds())
-	answer, err := request.RequestWith(ctx, brokers)
-	if err == nil {
-		err = kerr.ErrorForCode(answer.ErrorCode)
+func (t *topic) holds(ctx context.Context, wanted holding) (found holding, _ error) {
+	if wanted.Spread != 0 && wanted.Spread != uint64(t.keyed) {
+		return found, fmt.Errorf("another sink has spread the keys in %s over %d partitions, and not %d: start this one again", t, wanted.Spread, t.keyed)
 	}
+	brokers, err := t.newClient()
 	if err != nil {
-		return cannotTransact(id, err)
+		return found, err
 	}
-	return nil
+	defer brokers.Close()
+	err = retry(ctx, t.logger, "Kafka", func() error {
+		keyed, err := t.describeKeyed(ctx, brokers)
+		if err != nil {
+			return err
+		}
+		ends, err := t.offsets(ctx, brokers, latest, keyed)
+		if found = t.holding(0, ends); err != nil || wanted.Through == 0 {
+			return err
+		}
+		left, err := t.readTraces(ctx, brokers, keyed)
+		found.Through = lowestMarker(left)
+		return cmp.Or(err, backoff.Permanent(t.checkStamps(left)))
+	})
+	return found, err
+}
+
+func (t *topic) holding(through region.Timestamp, ends map[int32]int64) holding {
+	h := holding{Through: through, Spread: uint64(t.keyed)}
+	for partition := range int32(t.keyed) {
+		h.Records += uint64(ends[partition])
+	}
+	return h
+}
+
+// lowestMarker passes over the partitions from which retention or compaction may have removed the last.
+func lowestMarker(left []traces) region.Timestamp {
+	lowest := untold
+	for _, p := range left {
+		if p.marker != nil || !p.cut {
+			lowest = min(lowest, p.resolved())
+		}
+	}
+	return lowest
 }
 
 // describe says that the topic is unknown only if no broker knows it, since one may lag.
@@ -161,6 +219,17 @@ func (t *topic) describe(ctx context.Context, brokers *kgo.Client) (*kmsg.Metada
 		}
 	}
 	return found, err
+}
+
+// describeKeyed returns the partitions that have keys.
+func (t *topic) describeKeyed(ctx context.Context, brokers *kgo.Client) ([]kmsg.MetadataResponseTopicPartition, error) {
+	found, err := t.describe(ctx, brokers)
+	if err != nil {
+		return nil, err
+	} else if len(found.Partitions) < t.keyed {
+		return nil, errNoAnswer
+	}
+	return found.Partitions[:t.keyed], nil
 }
 
 func (t *topic) describeAt(ctx context.Context, broker kmsg.Requestor) (*kmsg.MetadataResponseTopic, error) {
@@ -180,6 +249,7 @@ func (t *topic) describeAt(ctx context.Context, broker kmsg.Requestor) (*kmsg.Me
 	case found.AuthorizedOperations&(read|write) == read:
 		return nil, fmt.Errorf("writing the topic: %w", kerr.TopicAuthorizationFailed)
 	default:
+		slices.SortFunc(found.Partitions, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
 		return found, nil
 	}
 }

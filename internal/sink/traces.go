@@ -5,22 +5,35 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"quarry.example/quarry/region"
 )
 
 // traces are what sinks have left in a partition.
 type traces struct {
-	// marker and change are the last under the subscription's name, or nil.
+	// marker and change are the last under the subscription's name, or nil. A marker that was aborted does not count.
 	marker, change *kgo.Record
 	// writers has the name of each subscription whose records were read.
 	writers map[string]writer
-	// cut says that the partition has lost its beginning.
+	// cut says that retention or compaction has removed some of the partition's records.
 	cut bool
+
+	// markers are the subscription's that were read, and endings the transactions'.
+	markers []*kgo.Record
+	endings []ending
+}
+
+// ending is the record that commits or aborts a producer's transaction.
+type ending struct {
+	producer, offset int64
+	aborts           bool
 }
 
 // writer is what one subscription has left in a partition.
@@ -33,22 +46,56 @@ type writer struct {
 
 // readTraces reads each partition back to the subscription's last marker.
 func (t *topic) readTraces(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition) (found []traces, _ error) {
-	slices.SortFunc(all, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
+	starts, errStarts := t.offsets(ctx, brokers, earliest, all)
+	ends, errEnds := t.offsets(ctx, brokers, latest, all)
+	if err := cmp.Or(errStarts, errEnds); err != nil {
+		return nil, err
+	}
 	for _, described := range all {
-		const earliest, latest = -2, -1
 		p := partition{t, described.Partition, brokers.Broker(int(described.Leader))}
-		start, errStart := p.offset(ctx, earliest)
-		end, errEnd := p.offset(ctx, latest)
-		if err := cmp.Or(errStart, errEnd); err != nil {
-			return nil, err
-		}
-		left, err := p.search(ctx, start, end)
+		left, err := p.search(ctx, starts[p.number], ends[p.number])
 		if err != nil {
 			return nil, err
 		}
 		found = append(found, left)
 	}
 	return found, nil
+}
+
+const earliest, latest = -2, -1
+
+// offsets returns the earliest or latest of each partition. It names their leaders' epochs, so that none that was deposed answers.
+func (t *topic) offsets(ctx context.Context, brokers *kgo.Client, which int64, all []kmsg.MetadataResponseTopicPartition) (map[int32]int64, error) {
+	request := kmsg.NewPtrListOffsetsRequest()
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: t.name}}
+	for _, described := range all {
+		asked := kmsg.NewListOffsetsRequestTopicPartition()
+		asked.Partition, asked.CurrentLeaderEpoch, asked.Timestamp = described.Partition, described.LeaderEpoch, which
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, asked)
+	}
+	answer, err := request.RequestWith(ctx, brokers)
+	if err != nil {
+		return nil, err
+	}
+	found := map[int32]int64{}
+	for _, topic := range answer.Topics {
+		for _, p := range topic.Partitions {
+			found[p.Partition], err = p.Offset, cmp.Or(err, kerr.ErrorForCode(p.ErrorCode))
+		}
+	}
+	if len(found) < len(all) {
+		return nil, cmp.Or(err, errNoAnswer)
+	}
+	return found, err
+}
+
+// resolved returns the timestamp of the last marker, or 0.
+func (t *traces) resolved() region.Timestamp {
+	if t.marker == nil {
+		return 0
+	}
+	resolved, _ := strconv.ParseUint(header(t.marker, resolvedHeader), 10, 64)
+	return region.Timestamp(resolved)
 }
 
 // header returns the value of one of a record's, or nothing.
@@ -81,25 +128,51 @@ func (p partition) search(ctx context.Context, start, end int64) (traces, error)
 			for _, record := range records {
 				found.note(record, p.subscription)
 			}
-			at = max(next, at+1)
+			next = max(next, at+1)
+			// Compaction leaves the first offset as it is.
+			found.cut, at = found.cut || int64(len(records)) < next-at, next
 		}
+		for _, marker := range found.markers {
+			if !found.aborted(marker) && (found.marker == nil || marker.Offset > found.marker.Offset) {
+				found.marker = marker
+			}
+		}
+		found.markers = nil
 	}
 	return found, nil
 }
 
+// aborted goes by the first ending of the record's producer after it.
+func (t *traces) aborted(record *kgo.Record) bool {
+	first := ending{offset: math.MaxInt64}
+	for _, e := range t.endings {
+		if e.producer == record.ProducerID && e.offset > record.Offset && e.offset < first.offset {
+			first = e
+		}
+	}
+	return first.aborts
+}
+
 func (t *traces) note(record *kgo.Record, subscription []byte) {
+	if record.Attrs.IsControl() {
+		const abortKey = "\x00\x00\x00\x00"
+		t.endings = append(t.endings, ending{record.ProducerID, record.Offset, string(record.Key) == abortKey})
+		return
+	}
 	named, isMarker := bytes.CutPrefix(record.Key, []byte(resolvedKey))
-	name, last := string(named), &t.marker
+	name := string(named)
 	if !isMarker && header(record, resolvedHeader) != "" {
 		name, isMarker = header(record, subscriptionHeader), true
 	} else if !isMarker {
 		if header(record, timestampHeader) == "" {
 			return
 		}
-		name, last = header(record, subscriptionHeader), &t.change
+		name = header(record, subscriptionHeader)
 	}
-	if name == string(subscription) && (*last == nil || record.Offset > (*last).Offset) {
-		*last = record
+	if own := name == string(subscription); own && isMarker {
+		t.markers = append(t.markers, record)
+	} else if own && (t.change == nil || record.Offset > t.change.Offset) {
+		t.change = record
 	}
 	w := t.writers[name]
 	if w.marked = w.marked || isMarker; record.Offset >= w.offset {
@@ -107,17 +180,6 @@ func (t *traces) note(record *kgo.Record, subscription []byte) {
 		w.offset = record.Offset
 	}
 	t.writers[name] = w
-}
-
-func (p partition) offset(ctx context.Context, which int64) (int64, error) {
-	request, asked := kmsg.NewPtrListOffsetsRequest(), kmsg.NewListOffsetsRequestTopicPartition()
-	asked.Partition, asked.Timestamp = p.number, which
-	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: p.name, Partitions: []kmsg.ListOffsetsRequestTopicPartition{asked}}}
-	answer, err := request.RequestWith(ctx, p.leader)
-	if err != nil || len(answer.Topics) == 0 || len(answer.Topics[0].Partitions) == 0 {
-		return 0, cmp.Or(err, errNoAnswer)
-	}
-	return answer.Topics[0].Partitions[0].Offset, kerr.ErrorForCode(answer.Topics[0].Partitions[0].ErrorCode)
 }
 
 // fetch does not wait for records, as a consumer would for any that compaction has removed.
@@ -131,7 +193,7 @@ func (p partition) fetch(ctx context.Context, from int64) (records []*kgo.Record
 		case err != nil:
 			return nil, 0, err
 		case len(answer.Topics) > 0 && len(answer.Topics[0].Partitions) > 0:
-			read, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: from}, &answer.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
+			read, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: from, KeepControlRecords: true}, &answer.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
 			return read.Records, next, read.Err
 		case answer.ThrottleMillis == 0: // Over its quota, the client gets an empty answer, and waits before it asks again.
 			return nil, 0, cmp.Or(kerr.ErrorForCode(answer.ErrorCode), errNoAnswer)

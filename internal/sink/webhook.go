@@ -21,7 +21,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// silence is how long a webhook may neither take more of a request nor answer it.
+// silence is how long a webhook or PostgreSQL may neither get on with a request nor answer it.
 const silence = 30 * time.Second
 
 // triesAtALength is how often a request fails quickly before its length is suspected.

@@ -78,10 +78,11 @@ func TestASinkMarksNothingThatAnotherSubscriberTook(t *testing.T) {
 	c, _, store := harness.StartFed(t, "", 1)
 	c.Quarry("subscription", "create", "out")
 	to := harness.ToFolder(t)
-	c.StartSink(to)
+	running := c.StartSink(to)
 	to.AwaitMarkers(t, store.Put(nil, []byte("a")))
 	other, err := c.Client.ResumeSubscription(t.Context(), "out")
 	require.NoError(t, err)
+	require.Error(t, running.Wait(), "until it ends, the folder may get the next change too")
 	taken := client.NamedSubscription{Name: "out", Checkpoint: store.Put(nil, []byte("b")), FencingToken: other.FencingToken}
 	_, err = c.Client.RenewSubscription(t.Context(), taken)
 	require.NoError(t, err)

@@ -1,0 +1,149 @@
+package sink
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+// holding is how far a destination goes. It only grows, whatever readers delete and retention removes.
+//
+// Each checkpoint is saved together with what the destination held then. A run begins only at a destination that still holds
+// that much, and any doubt ends the run. So no marker is written after a gap.
+type holding struct {
+	// Through is its last marker, or a later timestamp up to which it has noted that it has every change.
+	Through region.Timestamp
+	// Records is how many a topic has ever had in the first Spread partitions, which are those with keys.
+	Records, Spread uint64
+}
+
+// untold is a holding's Through where retention has removed the markers.
+const untold region.Timestamp = math.MaxUint64
+
+// readable is a destination that can be asked how far it goes. A webhook cannot, and a table's timestamp must reach the checkpoint itself.
+type readable interface {
+	fmt.Stringer
+	// left is how far it went when Open or the last write returned.
+	left() holding
+	// holds reads how far it goes now, and disturbs no sink. It need not look for what is 0 in wanted.
+	holds(ctx context.Context, wanted holding) (holding, error)
+}
+
+func (h holding) bookmark() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, h) // It has only numbers.
+	return encoded
+}
+
+func holdingOf(bookmark []byte) (h holding) {
+	_, _ = binary.Decode(bookmark, binary.BigEndian, &h) // Without one, nothing is known.
+	return h
+}
+
+func (h holding) lacks(wanted holding) bool {
+	return h.Through < wanted.Through || h.Records < wanted.Records
+}
+
+func (h holding) join(other holding) holding {
+	return holding{max(h.Through, other.Through), max(h.Records, other.Records), max(h.Spread, other.Spread)}
+}
+
+// holdings returns what each part's destination held at its checkpoint, or one for all if they are not read apart.
+// A subscription without parts counts as one.
+func holdings(saved client.NamedSubscription, apart bool) []holding {
+	all := []holding{holdingOf(saved.Bookmark)}
+	for i, part := range saved.Parts {
+		if apart && i > 0 {
+			all = append(all, holding{})
+		}
+		all[len(all)-1] = all[len(all)-1].join(holdingOf(part.Bookmark))
+	}
+	return all
+}
+
+// checkHoldings refuses the subscription's destination if any part of it holds less than it did.
+func (s *Sink) checkHoldings(ctx context.Context, saved client.NamedSubscription) error {
+	if _, can := s.To.(readable); !can || saved.Destination != s.To.ID() {
+		return nil
+	}
+	_, apart := s.To.ForPart(0)
+	return s.compare(ctx, saved, holdings(saved, apart))
+}
+
+func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, wanted []holding) error {
+	lowest, wentBack := untold, false
+	for i := range wanted {
+		to := s.To
+		if len(saved.Parts) > 0 {
+			to, _ = to.ForPart(i)
+		}
+		found, err := to.(readable).holds(ctx, wanted[i])
+		if err != nil {
+			return err
+		}
+		lowest, wentBack = min(lowest, found.Through), wentBack || found.lacks(wanted[i])
+	}
+	if !wentBack {
+		return nil
+	}
+	return fmt.Errorf("%s has lost changes that it had acknowledged, or is an older copy, so later markers would pass a gap: "+
+		"if a newer copy exists, give that as --to. Otherwise %s", s.To, fillGap(lowest))
+}
+
+// fillGap says how to go on with a destination whose lowest last marker is before the checkpoint.
+func fillGap(lowest region.Timestamp) string {
+	const afresh = "create the subscription again with --contents, and send it to a new destination"
+	if lowest == 0 || lowest == untold {
+		return afresh
+	}
+	return fmt.Sprintf("create a spare subscription with --after %d, to keep that history. Only if that works, drop this one, "+
+		"create it again with the same keys, parts and --after, give a sink that --after too, and drop the spare. Or else %s", lowest, afresh)
+}
+
+// checkContinues refuses a destination, once it is open, that holds less than it did at the run's checkpoint.
+func (s *run) checkContinues(ctx context.Context, checkpoint region.Timestamp) error {
+	if table, is := s.to.(*table); is {
+		return table.checkResumes(checkpoint, s.listed.WithContents)
+	}
+	to, can := s.to.(readable)
+	if !can {
+		return nil
+	}
+	wanted, own := holdings(s.listed, s.apart), 0
+	if s.apart {
+		own = s.part
+	}
+	s.held = s.held.join(wanted[own])
+	wanted[own] = s.held
+	found, err := to.holds(ctx, s.held)
+	if err != nil || !found.lacks(s.held) {
+		return err
+	}
+	if err := s.compare(ctx, s.listed, wanted); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s was behind for a moment", errInterrupted, to)
+}
+
+// saveHolding saves a checkpoint for which the destination has been synced, together with how far that goes.
+func (s *run) saveHolding(ctx context.Context, saved client.NamedSubscription) error {
+	if to, can := s.to.(readable); can {
+		s.held = s.held.join(to.left())
+	}
+	saved.Bookmark = s.held.bookmark()
+	return s.save(ctx, saved)
+}
+
+func hasBookmark(saved client.NamedSubscription) bool {
+	return len(saved.Bookmark) > 0 || slices.ContainsFunc(saved.Parts, func(p client.SubscriptionPart) bool { return len(p.Bookmark) > 0 })
+}
+
+// replaced is the refusal of a destination that has lost the ID which it had at Check.
+func replaced(destination string) error {
+	return fmt.Errorf("%s is no longer the one that this sink began with, as after it was unmounted, removed or emptied: "+
+		"put that one back, and start the sink again. If it is gone, %s", destination, fillGap(0))
+}
