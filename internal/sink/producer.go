@@ -21,7 +21,13 @@ const abortWait = 3 * time.Second
 // leastLimit is too short for a transaction to commit in.
 const leastLimit = 100 * time.Millisecond
 
-var errSlow = errors.New("a transaction has taken too long")
+var (
+	errSlow   = errors.New("a transaction has taken too long")
+	errBroken = errors.New("connections keep breaking during a transaction")
+)
+
+// mostBreaks is how often the client may lose a connection over one transaction's records, which it sends again at the same length.
+const mostBreaks = 1
 
 // producer is a Kafka client that has fenced all earlier ones of its transactional ID.
 type producer struct {
@@ -38,6 +44,9 @@ type dealing struct {
 	left atomic.Int64
 	done <-chan struct{}
 	end  func()
+	// breaks counts the requests that have lost their connection, and fail ends the transaction.
+	breaks atomic.Int64
+	fail   func(error)
 }
 
 // newProducer gives a transaction three times the patience, or less if the brokers allow none so long. They do not tell their limit.
@@ -164,7 +173,7 @@ func (p *producer) produce(ctx context.Context, records []kgo.Record) error {
 	defer fail(nil)
 	dealt, end := context.WithCancel(ctx)
 	defer end()
-	d := &dealing{done: dealt.Done(), end: end}
+	d := &dealing{done: dealt.Done(), end: end, fail: fail}
 	d.left.Store(int64(len(records)))
 	p.dealing.Store(d)
 	answered := func(_ *kgo.Record, err error) {
@@ -184,6 +193,15 @@ func (p *producer) produce(ctx context.Context, records []kgo.Record) error {
 func (p *producer) OnProduceRecordPartitioned(*kgo.Record, int32) {
 	if d := p.dealing.Load(); d.left.Add(-1) == 0 {
 		d.end()
+	}
+}
+
+func (p *producer) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, outcome kgo.BrokerE2E) {
+	if key != kmsg.Produce.Int16() || outcome.Err() == nil {
+		return
+	}
+	if d := p.dealing.Load(); d.breaks.Add(1) > mostBreaks {
+		d.fail(fmt.Errorf("%w: %w", errBroken, outcome.Err()))
 	}
 }
 
