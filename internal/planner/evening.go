@@ -163,8 +163,11 @@ func (p *planner) reshape() {
 	if p.SplitAbove > 0 {
 		p.small, large = min(p.small, p.SplitAbove/4), p.SplitAbove
 	}
+	// A merge may need every peer, and a cordoned one is about to stop.
+	stopping := func(at place) bool { return p.loads[at].condition == cordoned }
 	free := func(r *entry) bool {
-		return r.obstacle == noObstacle && r.change == 0 && r.learners == 0 && !r.pinned && !r.scattered && !p.policyOf(r).noMerge
+		return r.obstacle == noObstacle && r.change == 0 && r.learners == 0 && !r.pinned && !r.scattered && !p.policyOf(r).noMerge &&
+			!slices.ContainsFunc(p.peersOf(r), stopping)
 	}
 	for i := 0; i < len(p.regions) && !p.cut; i++ {
 		r := &p.regions[i]

@@ -66,6 +66,18 @@ func TestAMergeIsDroppedIfTheNeighbourHasChanged(t *testing.T) {
 	require.False(t, m.isCurrent(new(m.order(&r, &merged, newRoster(w.stores)))))
 }
 
+func TestNoRegionWithACordonedPeerIsMerged(t *testing.T) {
+	w, options := newWorld(t, 3, 0, 0), usual
+	options.MergeBelow = 100
+	w.put(1, 1, 2, 3)
+	w.put(2, 1, 2, 3)
+	w.put(1<<20, 2, 1, 3)
+	for _, w.stores[2].Cordoned = range []bool{false, true} {
+		merges := slices.ContainsFunc(w.plan(options).Moves, func(m Move) bool { return m.Purpose == Merge })
+		require.Equal(t, !w.stores[2].Cordoned, merges)
+	}
+}
+
 func TestOnePlanEvensOutAllThatPlansCan(t *testing.T) {
 	for seed := range uint64(500) {
 		rng, w := rand.New(rand.NewPCG(seed, 2)), newWorld(t, 3+int(seed%3), 0, 0)

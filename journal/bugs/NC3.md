@@ -1,13 +1,13 @@
-# NC3: status took a member for the one whose old address it had
+# NC3: merges beside a cordoned store stopped reads when it went
 
-**Found by** a model acting as a tester, on the programs of 73591311. It is [VR12](VR12.md) by another road.
+**Found by** a model acting as a tester.
 
-**How it showed.** Member 3 ran at member 2's old address. Status pointed to `recover`, and once to a vouch at the wrong replica.
+**How it showed.** The planner went on merging regions that had a peer on a cordoned store. When that store went silent, raftstore froze each such region for 5.3 s.
 
-**Cause.** Whatever answered at a member's address counted as that member.
+**Cause.** The planner passed over silent peers, but not those that were about to stop.
 
-**Fix.** An answer that is another member's never does.
+**Fix.** It merges no region that has a cordoned peer.
 
-**Cost.** None.
+**Test.** `TestNoRegionWithACordonedPeerIsMerged`.
 
-**Test.** `TestASurveyTakesNoMemberForTheOneWhoseAddressItHas`.
+**Cost.** Those merges wait for the cordon's end.
