@@ -1,0 +1,30 @@
+# Open bugs at the limits of feeds, gateways and replicas
+
+**Found by** models acting as testers, which read v0.8.0 and aimed at its limits. **All are open.** None loses data or answers wrongly. The README has the symptoms, and `go run ./test/known ID` shows each but the last two.
+
+| ID | Cause |
+|---|---|
+| JF2 | Streams with previous values or over HTTP run a Go client inside the server, which retries for ever while keep-alives go out |
+| JF3, JD1 | A stream with previous values takes 16 MiB of the shared 128 for a long change, and keeps it while it waits for a store |
+| JD3 | An unanswered question is charged to the memory that admits all subscribers |
+| JF4 | The merge of several prefixes always reads the least resolved first, and a stuck one always has a message |
+| JF6 | The server's own client has a stream, with its own credit, for each range, and only long values are counted |
+| JF7 | A question opens a stream for every range, and keeps each one's memory until all are answered |
+| JL1 | Every range of a store is charged at the length of the longest that it has named |
+| JL2 | A piece keeps the rank at which it was attached, and only equal pieces join |
+| JL3 | Regions borrow from the subscribers' memory, and nothing takes it back from a subscriber |
+| JL4 | Neither an election nor a handover asks what a replica has applied |
+| JL5 | Each store may take 16 MiB for claims and wanted ranges, and nothing bounds the sum |
+| JL6 | Every region past version 2²³ gets the highest rank, whatever its term |
+| JL7 | The orders' section of a snapshot is built whole between two entries, and copied three times |
+| JL8 | The leader keeps every claim of a survey on the heap, with its keys |
+| JV1a | A gateway carries one window of lookups for each round trip |
+| JV1b | A feed server's lookups go through the same gateways as routers' |
+| JV2 | Only 256 refused ranges are remembered for an heir's next tick |
+| JM1 | A region's price leaves out a long list of peers |
+| JM2 | A piece with short keys is priced too low to count as long work |
+| JM4 | Looking up the IDs beside a tombstone uses up the credit for compacting it, and nobody is charged for one |
+| JC3 | The health check's deadline is fixed, while a read's follows the network |
+| JO3 | A replica with no room answers `ErrInvalid`, so the client tries no other |
+| JU2 | A drain is refused if any region cannot move, and the survey advises one for the sake of the others |
+| JU7 | Separate slips in the messages of `restore`, `hot`, `size --endpoints`, `planner` and `status` |
