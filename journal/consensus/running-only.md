@@ -13,6 +13,7 @@ They are one mistake. A seal or a memo can come back with an old copy, so it is 
 
 A round is complete if every voter answers, or if a majority answers and at least half of the voters *count*. A voter counts only if its running process has recovered, or has the operator's word.
 Half of the voters meet every majority, so the argument of recovery.md holds as it is, however many other disks are old.
+Just after a change of voters they must meet every majority of the earlier ones too, which I [first missed](../bugs/NR11-NR12.md).
 
 What outlasts a process may only count against a disk. The member file, the memo and the mark of a clean stop still expose old folders.
 

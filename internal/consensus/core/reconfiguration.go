@@ -160,6 +160,7 @@ func (r *reconfiguration) tick() {
 	case ch == nil:
 		r.promoteLearner()
 		r.removeReplaced()
+		r.confirmVoters()
 	case ch.followed:
 		r.finish(nil)
 	case ch.committed:
@@ -264,6 +265,21 @@ func (r *reconfiguration) promoteLearner() {
 	}
 }
 
+// confirmVoters follows a change to an even number of voters with a version that changes nothing. Half of them are then enough for a recovery.
+func (r *reconfiguration) confirmVoters() {
+	m := r.members.current
+	self, isMember := m.Member(r.raft.id)
+	if !m.votersAreNew() || !isMember || r.change != nil || !r.mayPropose() {
+		return
+	}
+	if n := len(m.Voters()); n < 4 || n%2 == 1 {
+		return
+	}
+	if err := r.propose(m.with(self), self.ID); err != nil {
+		r.logger.Warn("cannot confirm the voters", "error", err)
+	}
+}
+
 func (r *reconfiguration) propose(next Membership, changed uint64) error {
 	confChange, err := next.confChange(changed)
 	if err != nil {
@@ -281,9 +297,10 @@ func (r *reconfiguration) propose(next Membership, changed uint64) error {
 func (r *reconfiguration) applyCommitted(e *pb.Entry, isNews bool) {
 	confChange, m := decodeConfChange(e)
 	r.raft.raw.ApplyConfChange(confChange)
+	before := r.members.current
 	r.members.set(m)
 	r.raft.log.confChangeCommitted(e.GetIndex())
-	if isNews {
+	if isNews && !slices.Equal(before.Members, m.Members) {
 		r.logger.Info("membership changed", "change", confChange.GetType().String(), "replica", confChange.GetNodeId())
 	}
 	if ch := r.change; ch != nil && ch.entry == m.Entry {

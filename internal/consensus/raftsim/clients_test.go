@@ -56,9 +56,9 @@ func newOracle() oracle {
 }
 
 // agree requires everyone who names a key to give it the same value.
-func (p *process) agree(what string, m map[uint64]uint64, key, value uint64) {
+func (w *world) agree(what string, m map[uint64]uint64, key, value uint64) {
 	if earlier, ok := m[key]; ok && earlier != value {
-		p.fail("replicas disagree on the %s %d", what, key)
+		w.fail("replicas disagree on the %s %d", what, key)
 	}
 	m[key] = value
 }

@@ -145,6 +145,13 @@ func (a *author) drawChange(s *stage, c *scene) {
 		c.acts[c.change.joining].meets = true
 		a.joined++
 	}
+	if a.IntN(2) == 0 {
+		return
+	}
+	c.change.splits, c.change.lasts = true, 1500*ms
+	for i := range s.replicas {
+		c.acts[i].meets, c.change.withLeader[i] = true, a.IntN(3) == 0 || i == c.change.joining && c.change.kind != "remove"
+	}
 }
 
 func b2i(b bool) int {
@@ -185,6 +192,7 @@ func (c cast) shrink(t *testing.T, seed uint64, story []scene) []scene {
 			edit(k, func(s *scene) { s.apart = [2]int{} })
 			edit(k, func(s *scene) { s.cutFirst = false })
 			edit(k, func(s *scene) { s.change = change{} })
+			edit(k, func(s *scene) { s.change.splits = false })
 			for i := range c.size() {
 				edit(k, func(s *scene) { s.acts[i] = act{meets: s.acts[i].meets} })
 				edit(k, func(s *scene) { s.acts[i].word = "" })
@@ -218,6 +226,9 @@ func (c cast) tell(story []scene) string {
 		}
 		if s.change.kind != "" {
 			fmt.Fprintf(&text, "; %s, for %v, with %d joining or %d leaving", s.change.kind, s.change.lasts, s.change.joining+1, s.change.leaving+1)
+		}
+		if s.change.splits {
+			fmt.Fprintf(&text, ", and a split that leaves %v with the leader", s.change.withLeader[:c.size()])
 		}
 		text.WriteString("\n")
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
 )
@@ -38,6 +40,9 @@ type change struct {
 	joining, leaving int
 	// lasts is how long the scene goes on after the request.
 	lasts time.Duration
+	// splits has the network split as the leader commits a change of voters. Only those with it hear of that.
+	splits     bool
+	withLeader [mostMachines]bool
 }
 
 type machineCopy struct {
@@ -60,6 +65,10 @@ type stage struct {
 	memberships []core.Membership
 	// fewestVoters is the least that there have been, or may be once the changes that were asked for are made.
 	fewestVoters int
+	// committedTerms has the term of each entry that a leader has called committed, and senders the leader of each term.
+	committedTerms, senders map[uint64]uint64
+	// isCut, if set, loses a message at the moment that it is sent.
+	isCut func(core.Message) bool
 }
 
 type sceneFailure string
@@ -84,7 +93,7 @@ func (c cast) play(t *testing.T, seed uint64, counts *tally, next func(*stage) *
 		}
 		tb.cleanup()
 	}()
-	s := &stage{world: newEmptyWorld(tb, seed), cast: c, tally: counts, fewestVoters: c.voters}
+	s := &stage{world: newEmptyWorld(tb, seed), cast: c, tally: counts, fewestVoters: c.voters, committedTerms: map[uint64]uint64{}, senders: map[uint64]uint64{}}
 	s.open()
 	for c := next(s); c != nil; c = next(s) {
 		s.perform(c)
@@ -94,6 +103,7 @@ func (c cast) play(t *testing.T, seed uint64, counts *tally, next func(*stage) *
 
 func (s *stage) open() {
 	s.keepsMemory, s.keepsMemberFiles, s.startsOnLastRelease = true, true, s.upgrades
+	s.network.hold = s.observe
 	s.found(s.voters)
 	s.awaitServing(s.replicas...)
 	for range s.learners {
@@ -103,6 +113,17 @@ func (s *stage) open() {
 		s.addReplica()
 	}
 	s.commitIn(0, s.replicas)
+}
+
+// observe also catches a leader that clients never hear from, and its empty entries.
+func (s *stage) observe(m core.Message, _ func()) (lost bool) {
+	if m.Raft.GetType() == pb.MsgApp {
+		s.agree("leader of term", s.senders, m.Raft.GetTerm(), m.From)
+		if m.Raft.GetIndex() <= m.Raft.GetCommit() && m.Raft.GetIndex() > 0 {
+			s.agree("term of the committed entry", s.committedTerms, m.Raft.GetIndex(), m.Raft.GetLogTerm())
+		}
+	}
+	return s.isCut != nil && s.isCut(m)
 }
 
 // commitIn has the leaders of a group write, and notes who holds what they commit.
@@ -314,5 +335,35 @@ func (s *stage) changeMembers(c change, group []*replica) {
 		leaving.retired, s.fewestVoters = true, min(s.fewestVoters, staying)
 		p.do(func() { p.core.RemoveMember(gone.ID, func(error) {}) })
 	}
+	if c.splits {
+		s.splitAtCommit(p, c.withLeader)
+	}
 	s.run(c.lasts)
+}
+
+// splitAtCommit leaves the leader's side with the new voters, and the other with the old. That one then counts as holding the last commit.
+func (s *stage) splitAtCommit(leader *process, withLeader [mostMachines]bool) {
+	before := leader.core.Membership()
+	changed := func() bool {
+		return leader.process == leader && !slices.Equal(leader.core.Membership().Voters(), before.Voters())
+	}
+	withLeader[slices.Index(s.replicas, leader.replica)] = true
+	side := func(id uint64) bool {
+		i := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.id == id })
+		return i >= 0 && withLeader[i]
+	}
+	s.isCut = func(m core.Message) bool { return side(m.From) != side(m.To) && changed() }
+	split := s.runUntil(800*ms, changed)
+	if s.isCut = nil; !split {
+		return
+	}
+	s.noteMembers(leader.core.Membership())
+	for i, from := range s.replicas {
+		s.holders[i] = !withLeader[i]
+		for j, to := range s.replicas {
+			if withLeader[i] != withLeader[j] {
+				s.network.cut[[2]*replica{from, to}] = true
+			}
+		}
+	}
 }
