@@ -22,8 +22,6 @@ type frame struct {
 	// counts is how much it takes of maxFrames.
 	counts   int
 	contents contents
-	// seen is the Seen of all its reports.
-	seen uint64
 }
 
 // messagesWorth returns how many full messages these reports would make. Only a split or merge by itself can be longer than one.
@@ -44,7 +42,6 @@ var spareFrames = sync.Pool{New: func() any { return new(frame) }}
 func (f *frame) encode() []byte {
 	encoder := wire.ReportEncoder{Buf: slices.Grow(f.body[:0], max(f.counts-1, 0)*frameBytes)}
 	for i := range f.reports {
-		f.reports[i].Seen = f.seen
 		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
 	}
 	f.body = encoder.Buf
@@ -147,7 +144,11 @@ func (f *frame) fill(r *Reporter, reports []queued, seen uint64, atRisk func(que
 	for i := 0; atRisk != nil && i < len(reports); i++ {
 		reports[i].Short = reports[i].Short && !atRisk(reports[i])
 	}
-	f.reporter, f.reports, f.seen = r, reports, seen
+	// Once the lock is released, others read them.
+	for i := range reports {
+		reports[i].Seen = seen
+	}
+	f.reporter, f.reports = r, reports
 	f.counts, f.contents = messagesWorth(reports), contentsOf(len(reports), countFull(reports))
 }
 
