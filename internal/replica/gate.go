@@ -29,7 +29,9 @@ type gate struct {
 	// informed is passed once it has also asked the other members. A majority of them stands in for a folder that is slow to load.
 	informed latch
 	// saved is the position up to which the folder's log was known to be committed.
-	saved  uint64
+	saved uint64
+	// former reads for an emptied replica from its last cluster, whose numbers may not be those of its next.
+	former security.RevocationReader
 	remove func()
 }
 
@@ -61,6 +63,7 @@ func (l *latch) await(ctx context.Context) error {
 func (s *Server) shutGate() {
 	g, node := &s.gate, s.node.Status()
 	g.loaded, g.informed, g.saved = newLatch("it is loading its data folder"), newLatch("it is asking the other replicas"), node.Commit
+	g.former.TLS = s.tls
 	if s.tls == nil {
 		g.loaded.pass()
 		g.informed.pass()
@@ -127,14 +130,18 @@ func (s *Server) keepRecalling(ctx context.Context) {
 // recallRevocations waits briefly for each member, and for this one's folder, which it says has been loaded or not.
 // It opens the gate as soon as a majority of the voters has been heard.
 func (s *Server) recallRevocations(ctx context.Context) (loaded bool) {
-	node := s.node.Status()
+	node, reader := s.node.Status(), &s.revocations
+	if node.ClusterID == 0 {
+		node.ClusterID, node.Members, reader = node.LastCluster, s.node.FormerMembers(), &s.gate.former
+	}
 	voters := slices.DeleteFunc(slices.Clone(node.Members), func(m consensus.Member) bool { return m.Learner })
 	var heard atomic.Int64
 	hear := func(id uint64) {
 		if !slices.ContainsFunc(voters, func(m consensus.Member) bool { return m.ID == id }) {
 			return
 		}
-		if count := heard.Add(1); int(2*count) > len(voters) {
+		count := heard.Add(1)
+		if int(2*count) > len(voters) {
 			s.gate.loaded.pass()
 			s.gate.informed.pass()
 		}
@@ -146,7 +153,7 @@ func (s *Server) recallRevocations(ctx context.Context) (loaded bool) {
 			continue
 		}
 		asking.Go(func() {
-			err := recall.From(ctx, s.detours.address(m.ID, m.Address, false), node.ClusterID, &s.revocations)
+			err := recall.From(ctx, s.detours.address(m.ID, m.Address, false), node.ClusterID, reader)
 			if err == nil {
 				hear(m.ID)
 			}

@@ -80,7 +80,7 @@ func (r *RevocationReader) Check(caller Identity) error {
 	revoked.mu.RLock()
 	defer revoked.mu.RUnlock()
 	for _, c := range revoked.cutoffs[caller.name] {
-		if c.config == r.TLS && caller.certificate != nil && Issued(caller.certificate).Before(c.before) {
+		if caller.certificate != nil && trustAlike(c.config, r.TLS) && Issued(caller.certificate).Before(c.before) {
 			return refusal.Revoked(caller.name)
 		}
 	}

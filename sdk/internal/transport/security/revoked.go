@@ -34,7 +34,7 @@ type cutoff struct {
 func (l *revocations) revoke(config *tls.Config, name string, before time.Time) {
 	l.mu.Lock()
 	learned := slices.Clone(l.cutoffs[name])
-	if at := slices.IndexFunc(learned, func(c cutoff) bool { return c.config == config }); at < 0 {
+	if at := slices.IndexFunc(learned, func(c cutoff) bool { return trustAlike(c.config, config) }); at < 0 {
 		learned = append(learned, cutoff{config, before})
 	} else if before.After(learned[at].before) {
 		learned[at].before = before
@@ -51,6 +51,12 @@ func (l *revocations) revoke(config *tls.Config, name string, before time.Time) 
 			r.end()
 		}
 	}
+}
+
+// trustAlike keeps a program that loads its folder anew for each client from having the list once for each.
+func trustAlike(a, b *tls.Config) bool {
+	neitherChanges := !isFollowed(a, a.RootCAs) && !isFollowed(b, b.RootCAs)
+	return a.RootCAs == b.RootCAs || neitherChanges && a.RootCAs.Equal(b.RootCAs)
 }
 
 // covers reports whether the certificate that a handshake verified has been revoked.
