@@ -247,7 +247,7 @@ func TestMovingToANewAuthorityShutsAHolderOut(t *testing.T) {
 	eachReplica(func(holder string) {
 		harness.Succeeds(t, "certs", "replica", holder, "--hosts=127.0.0.1,localhost", "--ca", folder("ca2"))
 	})
-	harness.Succeeds(t, status...)
+	harness.Succeeds(t, append(status, "--wait", harness.Patience.String())...)
 
 	trust(c.TLSDir, "ca2")
 	eachReplica(func(holder string) { trust(holder, "ca2") })
