@@ -119,23 +119,30 @@ func (g *group) applyPeers(e *pb.Entry) {
 func (g *group) applySplit(cut *split) {
 	g.Epoch.Version++
 	ends := append(slices.Clone(cut.Keys), g.Range.End)
+	ceded := g.Ceded
 	g.Range.End = ends[0]
+	g.Ceded = ceded.within(g.Range)
 	pieces := []state{g.state}
 	for i, start := range cut.Keys {
 		piece := g.state
 		piece.ID, piece.Range, piece.Applied.Index = cut.FirstID+uint64(i), region.Range{Start: start, End: ends[i+1]}, 1
 		piece.PeersChanged = position{}
 		pieces = append(pieces, piece)
+		if ceded.has(start) {
+			continue
+		}
 		child := g.s.group(piece.ID)
 		if child.Epoch.ConfVer != 0 {
 			// The piece has come and gone already.
-			clearKeys(g.s.batch, piece.Range)
+			clearKeys(g.s.batch, ceded.clip(piece.Range))
 			continue
 		}
 		// It may have been asked for its vote in this very turn.
 		child.advance()
 		child.Unsure = g.Unsure
 		child.reset(piece)
+		child.Ceded = ceded.within(piece.Range)
+		g.s.put(groupKey(child.ID), &child.record)
 		if g.leads {
 			_ = child.raft.Campaign()
 		}

@@ -68,7 +68,7 @@ func (s *store) at(key []byte) *group {
 	if !found {
 		i--
 	}
-	if i < 0 || !s.copies[i].Range.Contains(key) {
+	if i < 0 || !s.copies[i].held().Contains(key) {
 		return nil
 	}
 	return s.copies[i]
@@ -96,7 +96,7 @@ func (s *store) find(wanted func(*group) bool) []state {
 // become gives a group a state that did not come from its own log, which is emptied.
 func (g *group) become(st state) {
 	raftLog{g}.erase(g.Cut.Index, g.Last.Index)
-	g.state, g.Cut, g.Last, g.s.mustSync = st, st.Applied, st.Applied, true
+	g.state, g.Cut, g.Last, g.Ceded, g.s.mustSync = st, st.Applied, st.Applied, nil, true
 	if g.holdsKeys() {
 		g.s.list(g)
 	}
@@ -163,6 +163,6 @@ func (g *group) dropIfLeftOut(theirs state) {
 
 // vacate clears a copy's data.
 func (g *group) vacate() {
-	clearKeys(g.s.batch, g.Range)
-	g.s.kit.Replaced(g.Range)
+	clearKeys(g.s.batch, g.held())
+	g.s.kit.Replaced(g.held())
 }

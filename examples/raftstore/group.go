@@ -29,7 +29,8 @@ type record struct {
 	// The log has the entries after Cut, through Last.
 	Cut, Last position
 	// Unsure says that since a restore, the log has not been shown to have all that any peer has committed.
-	Unsure bool `json:",omitempty"`
+	Unsure bool    `json:",omitempty"`
+	Ceded  cession `json:",omitempty"`
 }
 
 // group is this store's part in one region's Raft group. Its ID there is the store's.

@@ -95,7 +95,7 @@ func (q quarry) Drop(id uint64, theirs storekit.Copy) error {
 	if g := q.group(id); theirs.ID != 0 {
 		g.dropIfLeftOut(theirs.Own.(state))
 	} else {
-		clearKeys(q.batch, g.Range)
+		clearKeys(q.batch, g.held())
 		g.drop(mergedAway)
 	}
 	return nil
@@ -116,7 +116,7 @@ func (g *group) describe() region.Region {
 
 // leadOrResign ends each turn. The kit has a region only while a majority supports this leader.
 func (g *group) leadOrResign() {
-	if g.serving = g.isLeader() && g.Frozen == nil && g.confirmed() != 0; g.serving {
+	if g.serving = g.isLeader() && g.Frozen == nil && g.Ceded == nil && g.confirmed() != 0; g.serving {
 		_ = g.s.kit.Lead(g.describe())
 	} else {
 		g.resign()
@@ -196,9 +196,7 @@ func (g *group) applyWrite(changes []region.Change) {
 		s.kit.Failed(w, errNotLeader)
 		return
 	}
-	for _, change := range changes {
-		putChange(s.batch, change)
-	}
+	g.putHeld(changes)
 	s.whenSaved(func() { _ = s.kit.Applied(term, w) })
 }
 

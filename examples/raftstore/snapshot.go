@@ -32,7 +32,7 @@ type snapshot struct {
 // sendSnapshot is called when the turn is saved, so the disk agrees with the group.
 func (g *group) sendSnapshot(to uint64) {
 	s, l, node := g.s, g.s.link(to), g.raft
-	if !g.leads || !l.up || s.snapshotsOut == maxSnapshotsOut {
+	if !g.leads || g.Ceded != nil || !l.up || s.snapshotsOut == maxSnapshotsOut {
 		node.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
@@ -99,26 +99,26 @@ func (s *store) serveSnapshot(r *http.Request) ([]byte, error) {
 	})
 }
 
-// admit says why a snapshot cannot be taken now, or returns the copies of the regions that have been merged into it.
-func (s *store) admit(head *snapshot) (merged []*group, _ error) {
+// admit says why a snapshot cannot be taken now, or returns the copies that make way: those of regions that have been merged into it, and any that cedes keys.
+func (s *store) admit(head *snapshot) (replaced []*group, _ error) {
 	st, g := &head.State, s.group(head.State.ID)
 	if !g.holdsKeys() && st.Epoch.ConfVer <= g.Epoch.ConfVer {
 		return nil, errors.New("the store has left the region since")
 	}
 	for _, other := range s.copies {
-		if other == g || !other.Range.Overlaps(st.Range) {
+		if other == g || !other.held().Overlaps(st.Range) {
 			continue
 		}
-		if bytes.Compare(other.Range.Start, st.Range.Start) <= 0 || other.Epoch.Version >= st.Epoch.Version {
+		if other.Epoch.Version >= st.Epoch.Version || bytes.Compare(other.Range.Start, st.Range.Start) <= 0 && !other.mayCede(st) {
 			return nil, errors.New("another copy has some of the keys, and has yet to split or be deleted")
 		}
-		merged = append(merged, other)
+		replaced = append(replaced, other)
 	}
-	return merged, cmp.Or(s.admitKeys(head), context.Cause(s.life))
+	return replaced, cmp.Or(s.admitKeys(head), context.Cause(s.life))
 }
 
 func (s *store) install(head *snapshot, versions *pebble.Batch) error {
-	merged, err := s.admit(head)
+	replaced, err := s.admit(head)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,11 @@ func (s *store) install(head *snapshot, versions *pebble.Batch) error {
 		if g.holdsKeys() {
 			g.vacate()
 		}
-		for _, other := range merged {
+		for _, other := range replaced {
+			if !head.State.Range.Contains(other.Range.Start) {
+				other.cede(head.State.Range.Start)
+				continue
+			}
 			other.vacate()
 			other.drop(mergedAway)
 		}

@@ -10,8 +10,8 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-func TestAPeerThatMissedASplitHidesNoLoss(t *testing.T) {
-	t.Parallel()
+// missASplit has store 2 down while its region is split. The first piece then goes to store 4 alone, which is given up.
+func missASplit(t *testing.T) *harness.Owners {
 	o := harness.StartOwners(t, harness.BuildExample(t, "raftstore"), 0)
 	o.StartNode(4)
 	place(o, 1, 2, 3)
@@ -28,6 +28,21 @@ func TestAPeerThatMissedASplitHidesNoLoss(t *testing.T) {
 	}
 	abandon(o, 4)
 	o.StartNode(2)
+	return o
+}
+
+func TestAPeerThatMissedASplitCatchesUpOnTheLivePiece(t *testing.T) {
+	t.Parallel()
+	o := missASplit(t)
+	o.Await("store 2 to catch up", func() bool { return new(o.RegionOf("x")).CaughtUp(2) })
+	place(o, 2)
+	o.RequireValue("x", "kept")
+	require.Contains(t, o.Quarry("survey", "--give-up-keys"), "(start) .. m on store 2")
+}
+
+func TestAPeerThatMissedASplitHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	o := missASplit(t)
 	advice := o.Quarry("survey", "--give-up-keys")
 	require.Contains(t, advice, "(start) .. m on store 2")
 	require.NotContains(t, advice, "made anew")

@@ -9,7 +9,7 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-// missASplit has store 2 down while its region is split, and the left piece moves to store 4 alone.
+// missASplit has store 2 down while its region is split in three. The left piece moves to store 4 alone, and the right one leaves store 2.
 func missASplit(t *testing.T, leftIsLost bool) {
 	if leftIsLost {
 		t.Parallel()
@@ -18,6 +18,8 @@ func missASplit(t *testing.T, leftIsLost bool) {
 	c.place("", 1, 2, 3)
 	c.store(2).Kill()
 	c.split("m")
+	c.split("y")
+	c.place("y", 1, 3)
 	c.place("a", 1, 3, 4)
 	if c.place("a", 4); leftIsLost {
 		c.store(4).Kill()

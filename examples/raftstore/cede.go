@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bytes"
+
+	"quarry.example/quarry/region"
+)
+
+// A copy that has missed a split stands in the way of the later pieces' snapshots, until its own leader brings it up to date.
+// If none does, it cedes its last keys to such a snapshot, which has all that its log could still write to them. It keeps
+// its log, its vote and its other keys, and so can still help to elect a leader. It is whole again once it has applied the split.
+
+// cedeTicks is how long it waits for a leader first, since a log is shorter than a snapshot.
+const cedeTicks = 5 * silentTicks
+
+// held returns the keys whose data the copy has.
+func (g *group) held() region.Range { return g.Ceded.clip(g.Range) }
+
+// region has only those, since another copy may have the rest.
+func (g *group) region() region.Region {
+	r := g.state.region()
+	r.Range = g.held()
+	return r
+}
+
+// cession is the first key that a copy has ceded, or nil.
+type cession []byte
+
+func (c cession) has(key []byte) bool { return c != nil && bytes.Compare(key, c) >= 0 }
+
+// within returns what is left of it in a piece, which begins before it.
+func (c cession) within(piece region.Range) cession {
+	if !piece.Contains(c) {
+		return nil
+	}
+	return c
+}
+
+func (c cession) clip(piece region.Range) region.Range {
+	if c.within(piece) != nil {
+		piece.End = c
+	}
+	return piece
+}
+
+// mayCede is given a later region that has some of the copy's keys. A merge must find both its copies whole.
+func (g *group) mayCede(to *state) bool {
+	last := region.Range{Start: to.Range.Start, End: g.held().End}
+	next := g.s.at(g.Range.End)
+	merging := g.Frozen != nil || len(g.Range.End) > 0 && next != nil && next.mayMerge()
+	return g.leaderless > cedeTicks && !merging && bytes.Compare(g.Range.Start, last.Start) < 0 && to.Range.Covers(last)
+}
+
+func (g *group) cede(from []byte) {
+	last := region.Range{Start: from, End: g.held().End}
+	clearKeys(g.s.batch, last)
+	g.Ceded = from
+	g.s.put(groupKey(g.ID), &g.record)
+}
+
+// putHeld leaves ceded keys as they are, since their snapshot had the changes, and may have discarded them since.
+func (g *group) putHeld(changes []region.Change) {
+	for _, change := range changes {
+		if !g.Ceded.has(change.Key) {
+			putChange(g.s.batch, change)
+		}
+	}
+}
