@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"quarry.example/quarry/storekit"
 )
 
 // lockFolder keeps a second process out, which the replicas would take for one on an old copy.
@@ -46,6 +48,9 @@ func (s *store) Record(name string) ([]byte, error) {
 }
 
 func (s *store) SaveRecord(name string, value []byte) error {
+	if name == storekit.FolderRecord {
+		value = s.withCounts(value)
+	}
 	path := filepath.Join(s.dir, name)
 	return s.durably(func() error {
 		if err := errors.Join(os.WriteFile(path+".new", value, 0o600), syncPath(path+".new")); err != nil {
@@ -65,6 +70,6 @@ func syncPath(path string) error {
 
 // incomplete refuses a folder that lacks a file.
 func (s *store) incomplete(cause error) error {
-	return fmt.Errorf("the data folder is not whole: %w: put that file back, or if it is lost, run `quarry store remove %d --give-up-keys`, "+
+	return fmt.Errorf("the data folder is not whole: %w: put the right file back, or if it is lost, run `quarry store remove %d --give-up-keys`, "+
 		"and start an empty folder under a new ID", cause, s.ID)
 }

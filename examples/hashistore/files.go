@@ -27,7 +27,8 @@ type files struct {
 		durably(write func() error) error
 		promise(write func() error) error
 	}
-	dir string
+	dir     string
+	counter *counter
 	// covered is the index of the newest snapshot.
 	covered atomic.Uint64
 }
@@ -50,12 +51,18 @@ func (s *store) createFiles(c copyRecord) error {
 }
 
 func (s *store) openFiles(c copyRecord) (f *files, err error) {
-	f = &files{store: s, dir: s.folderOf(c)}
+	f = &files{store: s, dir: s.folderOf(c), counter: s.counterOf(c)}
 	path := filepath.Join(f.dir, logName)
 	if info, err := os.Stat(path); err != nil {
 		return nil, s.incomplete(err)
 	} else if info.Size() < leastLogBytes {
 		return nil, s.incomplete(fmt.Errorf("%s is cut short", path))
+	}
+	count, err := countOf(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if count < f.counter.count.Load() {
+		return nil, s.incomplete(fmt.Errorf("%s is older than the rest", path))
 	}
 	if f.FileSnapshotStore, err = raft.NewFileSnapshotStore(f.dir, 1, io.Discard); err != nil {
 		return nil, err
@@ -63,10 +70,12 @@ func (s *store) openFiles(c copyRecord) (f *files, err error) {
 	if f.BoltStore, err = boltdb.NewBoltStore(path); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	// Opening it was one more.
+	f.counter.count.Store(count + 1)
 	return f, nil
 }
 
-// checkFiles fails if a copy's snapshot and log together lack anything. The kit's mark shows only that its own record is the newest.
+// checkFiles fails if a copy's snapshot and log together lack anything.
 func (s *store) checkFiles(c copyRecord) error {
 	f, err := s.openFiles(c)
 	if err != nil {
@@ -160,23 +169,27 @@ func (f *files) termAt(index uint64) (uint64, error) {
 	return 0, nil
 }
 
+func (f *files) counted(write func() error) func() error {
+	return func() error { return f.counter.transact(write) }
+}
+
 func (f *files) StoreLog(entry *raft.Log) error { return f.StoreLogs([]*raft.Log{entry}) }
 
 func (f *files) StoreLogs(entries []*raft.Log) error {
-	return f.store.promise(func() error { return f.BoltStore.StoreLogs(entries) })
+	return f.store.promise(f.counted(func() error { return f.BoltStore.StoreLogs(entries) }))
 }
 
 func (f *files) DeleteRange(first, last uint64) error {
-	return f.store.durably(func() error { return f.BoltStore.DeleteRange(first, last) })
+	return f.store.durably(f.counted(func() error { return f.BoltStore.DeleteRange(first, last) }))
 }
 
 func (f *files) Set(key, value []byte) error {
-	return f.store.promise(func() error { return f.BoltStore.Set(key, value) })
+	return f.store.promise(f.counted(func() error { return f.BoltStore.Set(key, value) }))
 }
 
 // SetUint64 hides its error, at which the library would panic. The store has stopped by then, and sends nothing more.
 func (f *files) SetUint64(key []byte, value uint64) error {
-	_ = f.store.promise(func() error { return f.BoltStore.SetUint64(key, value) })
+	_ = f.store.promise(f.counted(func() error { return f.BoltStore.SetUint64(key, value) }))
 	return nil
 }
 

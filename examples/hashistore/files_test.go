@@ -132,6 +132,29 @@ func TestACopyThatLacksAFileIsRefusedByItsName(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsOlderThanTheKitsRecordIsRefused(t *testing.T) {
+	d := newFolder(t, terms{1})
+	d.copies = map[uint64]copyRecord{}
+	require.NoError(t, d.change(func(copies map[uint64]copyRecord) bool { copies[1] = d.copy; return true }))
+	d.newCounter(d.copy)
+	path := d.find("log")[0]
+	var old []byte
+	require.NoError(t, d.with(1, func(f *files) (err error) {
+		old, err = os.ReadFile(path)
+		return errors.Join(err, f.StoreLog(&raft.Log{Index: 2, Term: 1}))
+	}))
+	require.NoError(t, d.SaveRecord(storekit.FolderRecord, []byte(`{"Store":1}`)))
+	restart := func() error { return (&store{settings: d.settings}).loadCopies() }
+	require.NoError(t, restart())
+
+	require.NoError(t, os.WriteFile(path, old, 0o600))
+	for range 3 {
+		require.ErrorContains(t, restart(), "copy/log is older than the rest")
+	}
+	require.NoError(t, d.SaveRecord(copiesRecord, []byte("{}")))
+	require.ErrorContains(t, restart(), "copies is missing, or older")
+}
+
 func TestACopyWhoseLogCouldNotBeMadeStopsNoStart(t *testing.T) {
 	d := newFolder(t, nil)
 	require.NoError(t, os.RemoveAll(d.folderOf(d.copy)))

@@ -52,12 +52,13 @@ func noHooks() hooks {
 type store struct {
 	settings
 	versions
-	kit     *storekit.Kit
-	life    context.Context
-	stop    context.CancelCauseFunc
-	running sync.WaitGroup
-	lock    *os.File
-	clients sync.Map // store ID to *http.Client
+	kit      *storekit.Kit
+	life     context.Context
+	stop     context.CancelCauseFunc
+	running  sync.WaitGroup
+	lock     *os.File
+	clients  sync.Map // store ID to *http.Client
+	counters sync.Map // a copy's folder to *counter
 
 	// saving is held from a change of the copies until that is on disk, and mu only while they are looked at.
 	saving, mu sync.Mutex
@@ -120,12 +121,15 @@ func (s *store) loadCopies() error {
 	folders, _ := os.ReadDir(filepath.Join(s.dir, copiesFolder))
 	saved, err := os.ReadFile(filepath.Join(s.dir, copiesRecord))
 	if errors.Is(err, fs.ErrNotExist) && len(folders) == 0 {
-		return nil
+		return s.loadCounts()
 	} else if err != nil {
 		return s.incomplete(err)
 	}
 	if err := json.Unmarshal(saved, &s.copies); err != nil {
 		return fmt.Errorf("%s: %w", copiesRecord, err)
+	}
+	if err := s.loadCounts(); err != nil {
+		return err
 	}
 	for _, c := range s.copies {
 		if err := s.checkFiles(c); err != nil {
@@ -266,6 +270,7 @@ func (s *store) add(c copyRecord) error {
 	if err := s.change(func(copies map[uint64]copyRecord) bool { copies[c.Region.ID] = c; return true }); err != nil {
 		return err
 	}
+	s.newCounter(c)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.run(c, nil)
@@ -273,6 +278,12 @@ func (s *store) add(c copyRecord) error {
 }
 
 func (s *store) Drop(id uint64, _ storekit.Copy) error {
+	// The kit's record forgets the copy first, or the store's would pass for an old one.
+	_, c := s.find(id)
+	s.counters.Delete(c.Folder)
+	if err := s.kit.Synced(); err != nil {
+		return err
+	}
 	if err := s.change(func(copies map[uint64]copyRecord) bool { delete(copies, id); return true }); err != nil {
 		return err
 	}
