@@ -87,7 +87,9 @@ func run(ctx context.Context) (err error) {
 	defer db.close()
 
 	// The file says where to go on from. The checkpoint only keeps that history, and a restore can lower it.
-	options := client.SubscribeOptions{Name: *name, After: db.resolved, Contents: db.resolved == 0, ResolvedEvery: 100 * time.Millisecond}
+	options := client.SubscribeOptions{
+		Name: *name, After: db.resolved, ClusterID: cluster.ClusterID(), Contents: db.resolved == 0, ResolvedEvery: 100 * time.Millisecond,
+	}
 	if options.Contents {
 		if options.After, err = cluster.Timestamp(ctx); err != nil {
 			return err

@@ -66,11 +66,45 @@ func (m *moment) check(ctx context.Context, c timestamper) error {
 // start returns the timestamp after which nothing may be missed, or 0 if none was given. So a duration counts back
 // from the cluster's clock, and not from its timestamps, which can be ahead of that.
 func (m *moment) start(ctx context.Context, c *client.Client) (region.Timestamp, error) {
-	if m.ago == nil {
-		return m.at, m.check(ctx, c)
+	after := m.at
+	if m.ago != nil {
+		offset, err := c.ClockOffset(ctx)
+		if err != nil {
+			return 0, err
+		}
+		after = max(region.TimestampAt(m.typedAt.Add(offset).Add(-*m.ago)), 1)
+	} else if err := m.check(ctx, c); err != nil || m.exact || !m.given() {
+		return after, err
 	}
-	offset, err := c.ClockOffset(ctx)
-	return max(region.TimestampAt(m.typedAt.Add(offset).Add(-*m.ago)), 1), err
+	limits, err := c.RetentionLimits(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return after, m.checkDated(after, limits)
+}
+
+// checkDated refuses a time at which timestamps may have been behind the date, since writes from then have earlier ones.
+// While that lasts they keep pace, so a duration is right.
+func (m *moment) checkDated(at region.Timestamp, limits client.RetentionLimits) error {
+	lasts := limits.BehindUntil == 0
+	if limits.BehindFrom == 0 || at <= limits.BehindFrom || lasts && m.ago != nil || !lasts && at >= limits.BehindUntil {
+		return nil
+	}
+	return fmt.Errorf("the replicas' clocks disagreed after a restart, so timestamps may then have been behind the date, and this time does not say which changes followed it: "+
+		"give a timestamp instead, such as %d, which is from before that", limits.BehindFrom)
+}
+
+// origin returns the cluster that the start is known to be from, after a call of start. A timestamp does not say.
+func (m *moment) origin(c *client.Client) uint64 {
+	if m.exact {
+		return 0
+	}
+	return c.ClusterID()
+}
+
+// originFlag is for a command that starts after a timestamp.
+type originFlag struct {
+	Cluster uint64 `placeholder:"ID" help:"Refuse any other cluster. Give it with a timestamp as --after, which a restored cluster may hand out again."`
 }
 
 // ending is a moment up to which nothing may be missed. So a duration counts back from the cluster's timestamps.
@@ -100,5 +134,5 @@ func (e *ending) seenFrom(ctx context.Context, c retainer, now region.Timestamp)
 	if until := max(limits.AheadUntil, limits.RestoredAt); end <= until {
 		return 0, fmt.Errorf("timestamps are ahead of the clock until %s, as after a restore, so an earlier --until must be a timestamp or 0s", clock(until))
 	}
-	return end, nil
+	return end, e.checkDated(end, limits)
 }

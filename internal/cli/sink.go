@@ -22,6 +22,7 @@ type sinkCmd struct {
 	clusterFlags
 	listenFlags
 	httpFlags
+	originFlag
 	Name          string        `arg:"" help:"A subscription from \"quarry subscription create\"."`
 	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., postgres://USER@HOST/DATABASE, s3://BUCKET/PATH?endpoint=URL, a webhook's https://..., or a folder as ./PATH or file:///PATH."`
 	Table         string        `placeholder:"NAME" help:"The PostgreSQL table, or SCHEMA.NAME, which is created if need be."`
@@ -67,6 +68,7 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 	if cmd.ResolvedEvery != 0 {
 		s.ResolvedEvery = cmd.ResolvedEvery
 	}
+	cmd.only, s.AfterIsBare = cmd.Cluster, cmd.After.exact && cmd.Cluster == 0
 	return cmd.withClient(env, func(c *client.Client) error {
 		if s.After, err = cmd.After.start(ctx, c); err != nil {
 			return err

@@ -29,6 +29,7 @@ type subscriptionCmd struct {
 type subscriptionCreateCmd struct {
 	clusterFlags
 	feedFlags
+	originFlag
 	Name     string        `arg:""`
 	After    moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time, or how long ago. Default: now."`
 	Contents *bool         `help:"Have its sink or subscriber begin with the range as it stands at the start."`
@@ -115,6 +116,7 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	cmd.only = cmd.Cluster
 	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
 		after, err := cmd.After.start(ctx, c)
 		if err != nil {
@@ -130,6 +132,7 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		}
 		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
 			Name: cmd.Name, Ranges: keys, PreviousValues: cmd.Diff, Checkpoint: after, TTL: cmd.TTL, Owner: cmd.Owner, WithContents: contents, Parts: parts,
+			ClusterID: cmd.After.origin(c),
 		})
 		if err != nil {
 			return err

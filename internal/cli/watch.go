@@ -19,8 +19,8 @@ import (
 type watchCmd struct {
 	clusterFlags
 	feedFlags
+	originFlag
 	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now, or the checkpoint of --name."`
-	Cluster       uint64        `placeholder:"ID" help:"Refuse any other cluster. Give it with a timestamp from an earlier watch, which a restored cluster may hand out again."`
 	Until         ending        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now. In both, a time includes the changes of its millisecond."`
 	Name          *string       `help:"Print a named subscription's changes from its checkpoint. Without --consume this only looks."`
 	Consume       bool          `env:"-" help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
@@ -92,6 +92,7 @@ func (cmd *watchCmd) subscribe(ctx context.Context, c *client.Client, options cl
 	if err != nil {
 		return nil, 0, err
 	}
+	options.ClusterID = cmd.After.origin(c)
 	until := region.Timestamp(math.MaxUint64)
 	if cmd.Until.given() {
 		now, err := c.Timestamp(ctx)

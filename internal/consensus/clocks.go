@@ -9,6 +9,9 @@ func (n *Node) Stamp() int64 {
 	return n.clock.Stamp(now.UnixMilli(), now.Sub(n.opened))
 }
 
+// TimeDoubts counts the calls of Stamp whose answer may have been well behind the date.
+func (n *Node) TimeDoubts() uint64 { return n.clock.Doubts() }
+
 // FollowStamp takes the time of each entry, as it is applied.
 func (n *Node) FollowStamp(stamp int64) { n.clock.Follow(stamp, time.Since(n.opened)) }
 

@@ -65,6 +65,9 @@ func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quar
 	if given := request.GetSubscription(); (len(given.GetRanges()) > 0 || given.GetPreviousValues()) && s.state.Version() < state.Version8 {
 		return nil, wire.ErrScopeTooNew
 	}
+	if id := request.GetClusterId(); id != 0 && id != s.node.ClusterID() {
+		return nil, refusal.Invalid.Because("the checkpoint is from cluster %d, and this is %d", id, s.node.ClusterID())
+	}
 	request.Administrator = security.PeerOf(ctx).AdministratorName()
 	return writing.WriteMessage(ctx, s.writes, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
 }

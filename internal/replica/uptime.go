@@ -6,6 +6,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
@@ -17,6 +18,8 @@ type stopwatch struct {
 	served time.Duration
 	looked time.Time
 	uptime int64
+	// doubts is how often this replica had doubted the time, when it last proposed a tick or followed another.
+	doubts uint64
 }
 
 // look takes the uptime that had been applied by now. A tick carries no time over, since a lease of three must last two whole periods.
@@ -42,6 +45,7 @@ func (s *Server) countUptime(ctx context.Context) {
 		leader, _, leads := s.node.Leader()
 		watch.look(s.state.Uptime(), time.Now(), leader != 0)
 		if !leads {
+			watch.doubts = s.node.TimeDoubts()
 			continue
 		}
 		if ids := s.state.IDsToShare(framedserver.LargeBytes, s.node.Stamp()); ids != nil {
@@ -52,7 +56,9 @@ func (s *Server) countUptime(ctx context.Context) {
 			continue
 		}
 		// A tick that is lost only delays expiry.
-		if _, err := s.writes.Write(ctx, state.Tick, wire.AppendUints(nil, uint64(watch.uptime))); err == nil {
+		doubts := s.node.TimeDoubts()
+		if _, err := s.writes.Write(ctx, state.Tick, wire.AppendUints(nil, uint64(watch.uptime), rules.Bit(doubts != watch.doubts))); err == nil {
+			watch.doubts = doubts
 			watch.look(s.state.Uptime(), time.Now(), true)
 		}
 	}

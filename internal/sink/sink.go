@@ -58,6 +58,8 @@ type Sink struct {
 	Logger        *slog.Logger
 	// After, unless 0, becomes the checkpoint, and may not be before it. It also lets the subscription change its destination.
 	After region.Timestamp
+	// AfterIsBare says that nothing shows which cluster gave it.
+	AfterIsBare bool
 	// Worker is this sink's name among those that share a subscription's parts.
 	Worker string
 

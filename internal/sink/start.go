@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 // destinationID is odd, as a subscription's Destination must be.
@@ -40,7 +42,14 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 		return fmt.Errorf("%w: changes after %d are no longer all kept: give an --after that is later than %s and do without what came before, "+
 			"or create the subscription again with --contents and send it to a new destination", client.ErrExpired, s.After, point.Time().UTC().Format(time.RFC3339))
 	}
-	return s.Client.CheckResume(ctx, saved, s.After)
+	if err := s.Client.CheckResume(ctx, saved, s.After); err != nil || !s.AfterIsBare || s.After == saved.Checkpoint {
+		return err
+	}
+	directory, err := s.Client.FeedDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	return wire.CheckUnambiguous(s.After, region.Timestamp(directory.GetAmbiguousAfter()))
 }
 
 func (s *Sink) formatName() string {

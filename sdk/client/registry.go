@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -55,6 +56,8 @@ type NamedSubscription struct {
 	// Checkpoint says that every change at or before it has been consumed. Only a restore
 	// lowers it. Zero means now when creating, and no change when renewing.
 	Checkpoint region.Timestamp
+	// ClusterID is for creating it with a Checkpoint, and is as in SubscribeOptions.
+	ClusterID uint64
 	// TTL is how long the cluster may serve without a save before the subscription expires: a second
 	// or more. Zero means a day when creating, and no change when renewing.
 	TTL time.Duration
@@ -75,7 +78,7 @@ type NamedSubscription struct {
 	// WithContents has each subscriber begin with the range's contents, until one has consumed them. It is set when creating.
 	WithContents bool
 	// ContentsConsumed, in a save with a FencingToken, says that Checkpoint is a resolved timestamp of that subscriber's feed.
-	// The one that ends the contents is the first checkpoint itself, so without this they are owed until a later one is saved.
+	// The one that ends the contents may be the first checkpoint itself, so without this they are owed until a later one is saved.
 	ContentsConsumed bool
 	// Destination is an odd number that stands for where its changes go. It is 0 until one is given, and becomes even once changes
 	// are consumed with none. Giving another to TakeOver, WorkFor or a part's save is ErrInvalid, as is consuming a part with none.
@@ -96,6 +99,8 @@ type NamedSubscription struct {
 	Workers []string
 	// WorkersHeard is the cluster's uptime when one of them last renewed its lease. One that has died is listed until that is over.
 	WorkersHeard time.Duration
+
+	contentsEnd region.Timestamp
 }
 
 // Renewal returns what to give RenewSubscription to save a checkpoint, and change nothing else. Either argument may be 0.
@@ -112,7 +117,7 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 		Destination: s.GetDestination(), Held: time.Duration(s.GetHeldMillis()) * time.Millisecond, PreviousValues: s.GetPreviousValues(),
-		Format: s.GetFormat(), Takeovers: s.GetTakeovers(), InUse: s.GetInUse(), Bookmark: s.GetBookmark(),
+		Format: s.GetFormat(), Takeovers: s.GetTakeovers(), InUse: s.GetInUse(), Bookmark: s.GetBookmark(), contentsEnd: region.Timestamp(s.GetContentsEnd()),
 	}
 	if len(s.GetRanges()) > 0 {
 		named.Ranges = wire.KeysOf(s)
@@ -170,7 +175,7 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents, Destination: s.Destination,
 		PreviousValues: s.PreviousValues, Format: s.Format, Id: s.ID, Bookmark: s.Bookmark,
 	}
-	request.ContentsConsumed = s.ContentsConsumed
+	request.ContentsConsumed, request.ClusterId = s.ContentsConsumed, cmp.Or(s.ClusterID, c.config.ClusterID)
 	for _, keys := range s.Ranges {
 		request.Subscription.Ranges = append(request.Subscription.Ranges, wire.RangeToProto(keys))
 	}

@@ -36,6 +36,9 @@ type RetentionLimits struct {
 	// AheadUntil is the last timestamp that was over a second ahead of the leader's clock, or 0. A change that
 	// was made before then may have any timestamp up to it.
 	AheadUntil region.Timestamp
+	// BehindFrom, unless 0, is the timestamp from which they may have been behind the date, so that a later time of day does not
+	// say which changes were made since. BehindUntil is the one by which they had caught up, or 0 if they may not have.
+	BehindFrom, BehindUntil region.Timestamp
 }
 
 // RestoredFrom returns the IDs of the clusters that this one descends from by restores, oldest first.
@@ -54,6 +57,7 @@ func limitsFromProto(response *quarryv1.GetRetentionResponse) RetentionLimits {
 	return RetentionLimits{
 		Window: time.Duration(response.GetWindowMillis()) * time.Millisecond, MaxWait: time.Duration(response.GetMaxWaitMillis()) * time.Millisecond,
 		RestoredAt: region.Timestamp(response.GetRestoredAt()), AheadUntil: region.Timestamp(response.GetAheadUntil()),
+		BehindFrom: region.Timestamp(response.GetBehindFrom()), BehindUntil: region.Timestamp(response.GetBehindUntil()),
 		DoubtfulUntil: region.Timestamp(response.GetDoubtfulUntil()), MaxHold: time.Duration(response.GetMaxHoldMillis()) * time.Millisecond,
 	}
 }

@@ -29,6 +29,9 @@ type SubscribeOptions struct {
 	// Subscribe returns. With Name, zero means the checkpoint, and anything later becomes the checkpoint,
 	// with Contents once those are consumed.
 	After region.Timestamp
+	// ClusterID is that of the cluster that gave After, so save the two together. Any other is ErrWrongCluster. Without it or
+	// Config.ClusterID, a timestamp that a lost cluster may also have given is ErrExpired, unless all the Contents are asked for.
+	ClusterID uint64
 	// Name resumes a named subscription, which gives the range and the timestamp, and saves its
 	// checkpoint as batches are consumed. SaveSubscription creates one. If it was dropped or has
 	// expired, that is ErrNotFound, never a fresh start. An earlier subscriber gets ErrFenced.
@@ -98,6 +101,8 @@ type Subscription struct {
 	// decoded is the last batch's changes, and told the last resolved timestamp that a batch had.
 	decoded *[]region.Change
 	told    region.Timestamp
+	// contentsEnd, unless 0, is the least that a resolved timestamp may be given as.
+	contentsEnd region.Timestamp
 	// seen is for Deduplicate.
 	seen     *repeats.Filter
 	named    *checkpointer
@@ -136,20 +141,31 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if options.Deduplicate && !options.Transactions {
 		s.seen = repeats.New(s.ctx, repeats.MemoryKeys)
 	}
-	if options.Name != "" {
+	if err := s.start(ctx, giveUp); err != nil {
+		_ = s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Subscription) start(ctx context.Context, giveUp time.Time) error {
+	asked := s.options
+	var err error
+	if asked.Name != "" {
+		if err := s.awaitOrigin(&asked, giveUp); err != nil {
+			return err
+		}
 		err = s.resumeNamed()
-	} else if err = s.narrow(); err == nil && options.After == 0 {
-		s.options.After, err = c.anonymousTimestamp(ctx)
+	} else if err = s.narrow(); err == nil && asked.After == 0 {
+		s.options.After, err = s.client.anonymousTimestamp(ctx)
 	}
 	if err == nil {
 		err = s.connect(giveUp)
 	}
 	if err != nil {
-		err = s.explain(err)
-		_ = s.Close()
-		return nil, err
+		return s.explain(err)
 	}
-	return s, nil
+	return s.checkOrigin(&asked)
 }
 
 // After returns the timestamp after which the feed started.
@@ -173,7 +189,9 @@ func (s *Subscription) Next() (Batch, error) {
 		read = s.readTransaction
 	}
 	for s.ctx.Err() == nil {
-		if batch, err := read(); err != nil {
+		batch, err := read()
+		batch.Resolved = s.pastContents(batch.Resolved)
+		if err != nil {
 			s.cancel(err)
 		} else if (batch.Resolved != 0 || len(batch.Changes) > 0) && s.options.Part.awaitLease(s.ctx) {
 			s.told = max(s.told, batch.Resolved)

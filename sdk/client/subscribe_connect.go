@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -26,9 +27,13 @@ const (
 	listingPatience = 100 * time.Millisecond
 )
 
+var errUnlisted = refusal.Unavailable.Because("no replica has listed the feed servers in time")
+
 // feedServers is what a client's subscriptions share.
 type feedServers struct {
 	directory merge.Directory
+	// ambiguousAfter is from the last list.
+	ambiguousAfter atomic.Uint64
 
 	mu   sync.Mutex
 	pool *feedconn.Pool
@@ -60,6 +65,9 @@ func (c *Client) listFeedServers(urgent bool) (done <-chan struct{}, known bool)
 		go func() {
 			list, err := c.readFeedServers()
 			f.directory.Update(list)
+			if err == nil {
+				f.ambiguousAfter.Store(list.GetAmbiguousAfter())
+			}
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			close(f.listing)
@@ -88,7 +96,7 @@ func (f *feedServers) listingError() error {
 func (s *Subscription) connect(giveUp time.Time) error {
 	// A listing that began with the call runs out with it, and has the better account of why.
 	if !s.awaitListing(time.Until(giveUp) + listingPatience) {
-		return refusal.Unavailable.Because("no replica has listed the feed servers in time")
+		return errUnlisted
 	}
 	s.open(s.options.After, s.options.Contents)
 	for ; s.ctx.Err() == nil; s.await(s.feed) {

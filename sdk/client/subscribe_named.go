@@ -57,6 +57,9 @@ func (s *Subscription) resumeNamed() error {
 	}
 	s.options.After = cmp.Or(s.options.After, saved.Checkpoint)
 	s.options.Contents = s.options.Contents || saved.WithContents && s.options.After <= saved.Checkpoint
+	if saved.WithContents && s.options.After == saved.Checkpoint {
+		s.contentsEnd = saved.contentsEnd
+	}
 	if s.options.Peek {
 		return nil
 	}
@@ -189,6 +192,18 @@ func describeKeys(keys region.Range) string {
 		end = fmt.Sprintf("%.64q", keys.End)
 	}
 	return "the keys from " + start + " up to " + end
+}
+
+// pastContents raises the resolved timestamp that ends a named subscription's contents, so that saving it raises the checkpoint.
+func (s *Subscription) pastContents(resolved region.Timestamp) region.Timestamp {
+	switch {
+	case resolved == 0 || resolved > s.contentsEnd:
+		return resolved
+	case s.told >= s.contentsEnd:
+		return 0
+	default:
+		return s.contentsEnd
+	}
 }
 
 func (s *Subscription) markConsumed() {

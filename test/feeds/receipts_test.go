@@ -89,18 +89,28 @@ func TestContentsDoNotFollowTheirConfirmedEnd(t *testing.T) {
 			return ""
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, feed, store := harness.StartFed(t, "", 1)
-			store.Put([]byte("v"), []byte("old"))
-			c.Quarry("subscription", "create", "copy", "--contents")
-			from := newConsumer(t, feed.HTTPAddr)
-			keys, _ := from.read("", 0)
-			require.Equal(t, []string{"old"}, keys, "reading confirms nothing")
-			receipt := consume(c, from)
-			keys, _ = from.read(receipt, store.Put([]byte("v"), []byte("new")))
-			require.NotContains(t, keys, "old")
-			require.Contains(t, keys, "new")
-		})
+		for _, start := range []string{"now", "the past"} {
+			t.Run(name+", from "+start, func(t *testing.T) {
+				t.Parallel()
+				c, feed, store := harness.StartFed(t, "", 1)
+				asked := client.NamedSubscription{Name: "copy", WithContents: true, Checkpoint: store.Put([]byte("v"), []byte("old"))}
+				if start == "now" {
+					asked.Checkpoint = 0
+				}
+				created, err := c.Client.CreateSubscription(t.Context(), asked)
+				require.NoError(t, err)
+				from := newConsumer(t, feed.HTTPAddr)
+				keys, _ := from.read("", 0)
+				require.Equal(t, []string{"old"}, keys, "reading confirms nothing")
+				receipt := consume(c, from)
+				keys, _ = from.read(receipt, store.Put([]byte("v"), []byte("new")))
+				require.NotContains(t, keys, "old")
+				require.Contains(t, keys, "new")
+				// A program may take a feed that starts at the first checkpoint to have the contents.
+				saved, err := c.Client.Subscription(t.Context(), "copy")
+				require.NoError(t, err)
+				require.Equal(t, start == "now", saved.Checkpoint > created.Checkpoint)
+			})
+		}
 	}
 }

@@ -26,6 +26,7 @@ type Clock struct {
 	followed int64
 	// agreed says that a majority of the clocks has borne last out since this process began, so that it lacks no time.
 	agreed bool
+	doubts uint64
 }
 
 // origin returns what a clock read when the monotonic one was at 0. It does not round: the Clock keeps the latest of many
@@ -104,6 +105,14 @@ func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	c.followed = stamp
 }
 
+// Doubts counts the stamps that may have been behind by more than Lateness. After a restart, a slow clock beside a right one
+// cannot be told from a right one beside a fast one.
+func (c *Clock) Doubts() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.doubts
+}
+
 // Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
 // clock, unless a majority of the voters' clocks have passed it, or a majority have yet to reach it.
 func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
@@ -133,6 +142,9 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 		}
 		if !mine.After(reached.Add(Lateness)) {
 			c.last = later(c.last, mine)
+		}
+		if !c.agreed && unpassed.After(c.last.Add(Lateness)) {
+			c.doubts++
 		}
 	}
 	return c.at(elapsed)

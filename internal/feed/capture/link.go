@@ -306,6 +306,9 @@ func ask(ctx context.Context, routes Routes, kept *retention, store uint64, requ
 		err = answer.Decode(body, request)
 	}
 	if err == nil {
+		err = answer.Abilities.Check()
+	}
+	if err == nil {
 		err = kept.check(ctx, request, answer)
 	}
 	if err != nil {

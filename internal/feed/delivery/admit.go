@@ -86,6 +86,11 @@ func (s *Service) check(ctx context.Context, request *quarryv1.SubscribeRequest)
 	if id := request.GetClusterId(); id != 0 && id != s.source.Cluster.ClusterID() {
 		return refusal.WrongCluster.Because("the feed server at %s belongs to cluster %d, not %d", s.source.Address, s.source.Cluster.ClusterID(), id)
 	}
+	if fresh := request.GetContents() && len(request.GetContentsFrom()) == 0; request.GetClusterId() == 0 && !fresh {
+		if err := wire.CheckUnambiguous(after, region.Timestamp(s.source.View().Directory.GetAmbiguousAfter())); err != nil {
+			return err
+		}
+	}
 	if !s.source.Healthy() {
 		return source.ErrGivingWay
 	}

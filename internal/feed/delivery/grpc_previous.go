@@ -71,7 +71,7 @@ func (p *previousStream) run(ctx context.Context, c *client.Client) error {
 	every := time.Duration(p.request.GetResolvedEveryMillis()) * time.Millisecond
 	feed, err := c.Subscribe(ctx, client.SubscribeOptions{
 		Range: wire.RangeFromProto(p.request.GetRange()), After: region.Timestamp(p.request.GetAfter()), Contents: p.request.GetContents(),
-		ContentsFrom: p.request.GetContentsFrom(), ResolvedEvery: min(every, streamKeepAlive), PreviousValues: true,
+		ContentsFrom: p.request.GetContentsFrom(), ResolvedEvery: min(every, streamKeepAlive), PreviousValues: true, ClusterID: c.ClusterID(),
 	})
 	if err != nil {
 		return err

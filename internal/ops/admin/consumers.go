@@ -141,8 +141,9 @@ func (c *consumers) subscribe(ctx context.Context, r *http.Request) (*client.Sub
 	if err != nil {
 		return nil, err
 	}
+	// The replicas have refused a receipt that may be a lost cluster's.
 	return c.cluster.Subscribe(ctx, client.SubscribeOptions{
-		Name: name, After: from.Checkpoint, FencingToken: from.Token, ManualCheckpoint: true, ResolvedEvery: resolvedEvery,
+		Name: name, After: from.Checkpoint, ClusterID: c.cluster.ClusterID(), FencingToken: from.Token, ManualCheckpoint: true, ResolvedEvery: resolvedEvery,
 	})
 }
 

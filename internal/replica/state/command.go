@@ -24,7 +24,7 @@ const (
 	SetRetention       Kind = 8
 	RenewFeedLease     Kind = 32
 	AssignFeedShards   Kind = 33 // FeedShards, with the generation to replace; nothing
-	Tick               Kind = 30 // the uptime that it follows, as a varint, or nothing; nothing
+	Tick               Kind = 30 // the uptime that it follows, and 1 if the time was in doubt, as varints, or nothing; nothing
 	ResetRange         Kind = 12
 	SplitPart          Kind = 13 // from AppendSplitPart; as for Reports, with the verdicts on all pieces after the last part
 	SetStoreLabels     Kind = 40 // from here on, again the gRPC messages of the same name
@@ -127,7 +127,7 @@ var liveCommands = map[Kind]handling{
 		if m.closed() {
 			return refusal.ErrClosed
 		}
-		return runMessage(m, m.timed(s), p, m.feeds.SaveSubscription)
+		return runMessage(m, m.timed(s), p, m.saveSubscription)
 	}},
 	DropSubscription: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
 	SetRetention:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.setRetention) }},

@@ -182,3 +182,11 @@ func TestABookmarkGoesWithItsCheckpointAndDestination(t *testing.T) {
 	require.Equal(t, []string{"", "", ""}, save(7, 13, base+3, ""))
 	require.ErrorIs(t, l.saveAs(&quarryv1.Subscription{FencingToken: 7, Bookmark: make([]byte, 65)}, &saveRequest{}), refusal.Invalid)
 }
+
+func TestNoWriteIsGivenTheTimestampThatEndsContents(t *testing.T) {
+	l := newLog(t)
+	require.NoError(t, l.createInParts("", ""))
+	s := l.subscription("s")
+	require.Equal(t, s.GetCheckpoint()+1, s.GetContentsEnd())
+	require.Greater(t, l.allocate(AllocateTimestamps, 1), s.GetContentsEnd())
+}

@@ -6,6 +6,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -58,6 +59,12 @@ func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) error {
 	return err
 }
 
+func (m *Machine) saveSubscription(s rules.Step, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
+	response, err := m.feeds.SaveSubscription(s, request)
+	m.counters.LastTimestamp = max(m.counters.LastTimestamp, region.Timestamp(response.GetSubscription().GetContentsEnd()))
+	return response, err
+}
+
 func (m *Machine) saveRule(s rules.Step, request *quarryv1.SaveRuleRequest) (*quarryv1.SaveRuleResponse, error) {
 	if rule := request.GetRule(); rule != nil && s.Version < Version8 {
 		rule.SplitAfter, rule.MaxBytes = nil, 0
@@ -68,6 +75,11 @@ func (m *Machine) saveRule(s rules.Step, request *quarryv1.SaveRuleRequest) (*qu
 func (m *Machine) tick(s rules.Step, payload []byte) error {
 	if m.tickRepeats(payload) {
 		return nil
+	}
+	if s.Version >= Version9 {
+		d := wire.Decode(payload)
+		_, doubted := d.Uint(), d.Uint()
+		m.feeds.NoteClocks(s, doubted != 0)
 	}
 	m.feeds.Tick(m.timed(s))
 	m.surveys.Tick()

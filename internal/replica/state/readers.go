@@ -86,7 +86,11 @@ func (m *Machine) FeedServers() []*quarryv1.FeedServer {
 func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.feeds.Directory()
+	directory := m.feeds.Directory()
+	if m.Version() >= Version9 {
+		directory.AmbiguousAfter = uint64(m.registry.AmbiguousAfter())
+	}
+	return directory
 }
 
 // Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given one, and whether

@@ -87,8 +87,8 @@ func (t *Table) consumes(request *quarryv1.SaveSubscriptionRequest, old *quarryv
 	return given.GetCheckpoint() > checkpoint || given.GetCheckpoint() == checkpoint && owed && request.GetContentsConsumed()
 }
 
-// noteContents follows a save that has been taken. The resolved timestamp that ends the contents is the checkpoint itself,
-// so that alone cannot show that they have been consumed.
+// noteContents follows a save that has been taken. Without a contentsEnd, the resolved timestamp that ends the contents is the
+// checkpoint itself, so that alone cannot show that they have been consumed.
 func (t *Table) noteContents(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) {
 	if !saved.GetWithContents() || !t.consumes(request, old) {
 		return

@@ -44,6 +44,7 @@ type Table struct {
 	tombstones []string
 	shards     shardTable
 	holds      holds
+	behind     behind
 	// RestoredAt is the first timestamp after the last restore.
 	// Checkpoints and the retention point may have been anywhere up to it before they fell back.
 	RestoredAt region.Timestamp
@@ -53,6 +54,8 @@ type Table struct {
 	missing map[string]*quarryv1.FeedServer
 	// Closed says whether the cluster has yet to open after a restore. It is set from version 6 on.
 	Closed func() bool
+	// AmbiguousAfter returns the timestamp after which a lost cluster may have handed out the same ones, or 0.
+	AmbiguousAfter func() region.Timestamp
 }
 
 // New returns an empty table.
@@ -189,6 +192,7 @@ func (t *Table) NoteLoss(upTo region.Timestamp) { t.RestoredAt, t.lostPoint = up
 func (t *Table) DescribeRetention(inherited func() bool) *quarryv1.GetRetentionResponse {
 	answer := &quarryv1.GetRetentionResponse{
 		Point: uint64(t.Retention), WindowMillis: t.Window, MaxWaitMillis: t.shards.maxWait, MaxHoldMillis: t.holds.limit, HeldMillis: t.age(t.Retention),
+		BehindFrom: uint64(t.behind.from), BehindUntil: uint64(t.behind.until),
 	}
 	if t.RestoredAt > t.Retention {
 		answer.RestoredAt = uint64(t.RestoredAt)

@@ -17,6 +17,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 32, Save: t.shards.saveShards, Load: t.shards.loadShards},
 		{Number: 50, Save: t.saveMissingServers, Load: t.loadMissingServers},
 		{Number: 231, Since: rules.Version8, Save: t.holds.save, Load: t.holds.load},
+		{Number: 232, Since: rules.Version9, Save: t.behind.save, Load: t.behind.load},
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	leaseShared
 	// leaseUntried says that nothing has been consumed since the subscription's first destination was given.
 	leaseUntried
+	// leaseInherited lasts from a restore until the next resume, or a save that shows the subscriber to be before it.
+	leaseInherited
 )
 
 // NoticeMillis is how long a subscriber may take to learn of a shorter TTL, which it does at its next save.
@@ -70,6 +72,9 @@ func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionReque
 		if lease.renewed = t.Uptime; lease.flags&leaseHeld != 0 {
 			lease.renewed += t.notice(request, old, saved)
 		}
+	}
+	if request.GetResumeToken() != 0 || given.GetFencingToken() != 0 && given.GetCheckpoint() != 0 && region.Timestamp(given.GetCheckpoint()) <= t.RestoredAt {
+		lease.flags &^= leaseInherited
 	}
 	lease.flags = lease.flags.after(request)
 	t.leases[saved.GetName()] = lease

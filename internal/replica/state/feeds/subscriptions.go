@@ -42,6 +42,9 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	if err == nil && old != nil && s.Version >= rules.Version9 {
 		err = t.draftConditions(request, old, saved)
 	}
+	if err == nil && s.Version >= rules.Version9 {
+		err = t.checkOrigin(request, old)
+	}
 	if err == nil {
 		err = t.renewLease(s, request, old, saved)
 	}
@@ -53,6 +56,9 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 		t.noteBookmark(request, old, saved)
 		t.noteTried(request, old, saved)
 	}
+	if s.Version >= rules.Version9 {
+		saved.ContentsEnd = contentsEnd(given, old, saved)
+	}
 	t.subscriptions.Set(name, saved)
 	answer := t.describe(saved, s.Now, request.GetWorker().GetId())
 	if old == nil || FromSubscriber(request) {
@@ -60,6 +66,19 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 		answer.FencingToken = cmp.Or(request.GetResumeToken(), given.GetFencingToken(), saved.GetFencingToken())
 	}
 	return &quarryv1.SaveSubscriptionResponse{Subscription: answer, Rank: t.leases[name].rank * rules.Bit(request.GetResumeToken() != 0)}, nil
+}
+
+// contentsEnd returns a timestamp that no change has, to stand for "after the contents". The caller of SaveSubscription must keep it from
+// being handed out. A checkpoint in the past has no such neighbour.
+func contentsEnd(given, old, saved *quarryv1.Subscription) uint64 {
+	switch {
+	case !saved.GetWithContents():
+		return 0
+	case old == nil && given.GetCheckpoint() == 0:
+		return saved.GetCheckpoint() + 1
+	default:
+		return old.GetContentsEnd()
+	}
 }
 
 // FromSubscriber reports whether a save is by whoever consumes the subscription, and so may leave out its range.
@@ -128,7 +147,7 @@ func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker ui
 		Name: s.GetName(), Id: s.GetId(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
 		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired() || checkpoint < t.passed(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
 		Destination: bound.GetDestination(), HeldMillis: t.age(checkpoint), Ranges: s.GetRanges(), PreviousValues: s.GetPreviousValues(),
-		Format: bound.GetFormat(), Takeovers: s.GetTakeovers(), InUse: t.inUse(s), Bookmark: bound.GetBookmark(),
+		Format: bound.GetFormat(), Takeovers: s.GetTakeovers(), InUse: t.inUse(s), Bookmark: bound.GetBookmark(), ContentsEnd: s.GetContentsEnd(),
 	}
 }
 

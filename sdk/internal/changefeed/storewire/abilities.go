@@ -1,5 +1,7 @@
 package storewire
 
+import "errors"
+
 // Abilities are what a store may be asked beyond the first protocol. Every Answer has them among its flags, and a feed server
 // ignores those that it does not know. It uses one only once an answer from the store's present run has shown it.
 //
@@ -19,3 +21,14 @@ const (
 
 // Has reports whether a includes an ability.
 func (a Abilities) Has(ability Abilities) bool { return a&ability != 0 }
+
+// ErrOldStore is why a store's answers are not taken.
+var ErrOldStore = errors.New("the store was built with the SDK of v0.7.0, which can give a key's changes out of order: build it with this release's, and restart it")
+
+// Check refuses the abilities of the one release that had proofs and no sums.
+func (a Abilities) Check() error {
+	if a.Has(CanPromise) && !a.Has(CanSum) {
+		return ErrOldStore
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package feeds
+
+import (
+	"time"
+
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// behind covers the times at which timestamps may have trailed the date, as far back as history is kept. from is 0 if there
+// were none, and until is 0 while one lasts.
+type behind struct{ from, until region.Timestamp }
+
+// NoteClocks comes before a Tick, from version 9. doubted says that the leader has not been sure of the time since the last.
+func (t *Table) NoteClocks(s rules.Step, doubted bool) {
+	b := &t.behind
+	if b.until != 0 && b.until < t.Retention {
+		*b = behind{}
+	}
+	switch {
+	case doubted && b.from == 0:
+		b.from = region.TimestampAt(time.UnixMilli(t.Swept))
+	case doubted:
+		b.until = 0
+	case b.from != 0 && b.until == 0:
+		b.until = region.TimestampAt(time.UnixMilli(s.Now))
+	}
+}
+
+func (b *behind) save() []byte { return wire.AppendUints(nil, uint64(b.from), uint64(b.until)) }
+
+func (b *behind) load(d *wire.Decoder) {
+	b.from, b.until = region.Timestamp(d.Uint()), region.Timestamp(d.Uint())
+}

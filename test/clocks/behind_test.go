@@ -1,0 +1,47 @@
+package clocks
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/test/harness"
+)
+
+// One voter is down, and the others restart after an outage of an hour, which one's clock has not noticed.
+func TestNoFeedStartsFromATimeAtWhichTimestampsWereBehind(t *testing.T) {
+	t.Parallel()
+	c := startClockedCluster(t)
+	c.Replicas[2].Stop()
+	before := c.awaitTime(c.clocks[0])
+	c.Replicas[0].Stop()
+	c.Replicas[1].Stop()
+	c.clocks[1].Step(time.Hour)
+	c.clocks[2].Step(time.Hour)
+	require.NoError(t, c.Replicas[0].Start())
+	require.NoError(t, c.Replicas[1].Start())
+	c.VouchFor(c.Replicas[:2]...)
+	await := func(seen func(client.RetentionLimits) bool) (limits client.RetentionLimits) {
+		require.Eventually(t, func() bool {
+			limits, _ = c.Client.RetentionLimits(t.Context())
+			return seen(limits)
+		}, harness.Patience, 10*time.Millisecond)
+		return limits
+	}
+	await(func(l client.RetentionLimits) bool { return l.BehindFrom != 0 })
+	then, written := c.clocks[1].Now(), c.Timestamp()
+	require.Less(t, written.Time(), then.Add(-time.Minute))
+
+	require.NoError(t, c.Replicas[2].Start())
+	limits := await(func(l client.RetentionLimits) bool { return l.BehindUntil != 0 })
+	require.Less(t, limits.BehindFrom, written)
+	for _, start := range []string{then.Format(time.RFC3339Nano), "30m"} {
+		harness.Fails(t, fmt.Sprint("give a timestamp instead, such as ", uint64(limits.BehindFrom)), c.Aimed("subscription", "create", "late", "--after", start)...)
+	}
+	c.Quarry("subscription", "create", "advised", fmt.Sprint("--after=", limits.BehindFrom))
+	c.Quarry("subscription", "create", "earlier", "--after", before.Time().Add(-time.Minute).Format(time.RFC3339))
+	c.Quarry("subscription", "create", "since", "--after=0s")
+}

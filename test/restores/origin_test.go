@@ -1,0 +1,83 @@
+package restores
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/test/harness"
+	"quarry.example/quarry/storefeed"
+)
+
+// The lost store alone saw timestamps jump, and a subscriber returns once the new cluster has passed its last. Nothing tells
+// such a timestamp from one of the new cluster's, so one of those stands for it.
+func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
+	t.Parallel()
+	old, oldFeed, oldStore := harness.StartFed(t, "", 1)
+	old.Registered(client.Store{ID: 2, Address: "127.0.0.1:1"})
+	old.Quarry("subscription", "create", "out")
+	held, err := old.Client.ResumeSubscription(t.Context(), "out")
+	require.NoError(t, err)
+	backup, lost := backup(old), old.Client.ClusterID()
+	oldStore.Stop()
+	oldFeed.Kill()
+	old.Replicas[0].Kill()
+	c := harness.Restored(t, backup)
+	store := c.StartNode(1)
+	c.Quarry("survey", "--stores=1", "--yes")
+	store.Lead(storefeed.Handover{}, 2)
+	feed, err := c.StartFeed()
+	require.NoError(t, err)
+	store.Put([]byte("missed"), []byte("a"))
+	after := store.Timestamp()
+	last := store.Put([]byte("later"), []byte("b"))
+	c.Quarry("subscription", "create", "new", "--contents", fmt.Sprint("--after=", after-1))
+
+	const refused = "the lost cluster's"
+	for _, name := range []string{"", "out", "new"} {
+		_, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{Name: name, After: after})
+		require.ErrorIs(t, err, client.ErrExpired)
+		require.ErrorContains(t, err, refused)
+		_, err = c.Client.Subscribe(t.Context(), client.SubscribeOptions{Name: name, After: after, ClusterID: lost})
+		require.ErrorIs(t, err, client.ErrWrongCluster)
+	}
+	typed := fmt.Sprint("--after=", after)
+	watch, create := []string{"watch", typed, fmt.Sprint("--until=", last)}, []string{"subscription", "create", "again", typed}
+	for _, command := range [][]string{
+		watch, create, {"sink", "new", "--to", t.TempDir(), typed}, {"subscription", "confirm", "out", fmt.Sprintf("%d-%016x", after, held.FencingToken)},
+	} {
+		harness.Fails(t, refused, c.Aimed(command...)...)
+	}
+	harness.SinkMetrics(t, feed.HTTPAddr)
+	response, err := http.Get(fmt.Sprintf("http://%s/v1/subscriptions/out/changes?receipt=%d-%016x", feed.HTTPAddr, after, held.FencingToken))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusBadRequest, response.StatusCode)
+
+	conn, err := grpc.NewClient(feed.Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	feeds := quarryv1.NewFeedServiceClient(conn)
+	for cluster, want := range map[uint64]codes.Code{0: codes.OutOfRange, lost: codes.FailedPrecondition, c.Client.ClusterID(): codes.OK} {
+		request := &quarryv1.SubscribeRequest{After: uint64(after), ClusterId: cluster}
+		plain, err := feeds.Subscribe(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, want, status.Code(harness.ErrorOf(plain.Recv())))
+		previous, err := feeds.SubscribeWithPrevious(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, want, status.Code(harness.ErrorOf(previous.Recv())))
+	}
+
+	own := fmt.Sprint("--cluster=", c.Client.ClusterID())
+	require.Contains(t, c.Quarry(append(watch, own)...), "later")
+	c.Quarry(append(create, own)...)
+	require.Contains(t, c.Quarry(append(watch, "--contents")...), "missed")
+}
