@@ -299,6 +299,13 @@ func TestATenantReadsTheMetricsOfItsOwnSink(t *testing.T) {
 	metrics, err := fetch(t, tenant.TLS, sink.HTTPAddr, "/metrics", nil)
 	require.NoError(t, err)
 	require.Contains(t, metrics, "quarry_sink_changes_total")
+	last := s.node.Put(nil, []byte(acme+"more"))
+	await(t, func() error {
+		if saved, err := tenant.Subscription(t.Context(), "s"); err != nil || saved.Checkpoint < last {
+			return fmt.Errorf("the sink has yet to save a change: %w", err)
+		}
+		return nil
+	})
 	require.ErrorIs(t, harness.ErrorOf(fetch(t, s.Tenant("part", acme+"m/").TLS, sink.HTTPAddr, "/metrics", nil)), client.ErrDenied)
 
 	for _, leaked := range []harness.Holder{s.Tenant("leaked", acme), s.Named("leaked too", security.Identity{Role: security.Admin})} {

@@ -119,7 +119,10 @@ func (l *Limits) answer(request proto.Message, call Call) (proto.Message, error)
 	return nil, l.deny("that is for the whole cluster")
 }
 
-// CheckAnswer takes every field of bytes for a key, and refuses an answer that shows another's. So a field that is
+// notKeys are the fields of bytes that a tenant may be shown as they are.
+var notKeys = map[protoreflect.FullName]bool{"quarry.v1.Subscription.bookmark": true, "quarry.v1.SubscriptionPart.bookmark": true}
+
+// CheckAnswer takes every other field of bytes for a key, and refuses an answer that shows another's. So a field that is
 // added after its rule was written leaks nothing.
 func (l *Limits) CheckAnswer(response proto.Message) error {
 	if l == nil || l.showsAll(response.ProtoReflect()) {
@@ -136,7 +139,10 @@ func (l *Limits) showsAll(message protoreflect.Message) (all bool) {
 		case []byte:
 			return l.shows(value)
 		case protoreflect.Message:
-			value.Range(func(_ protoreflect.FieldDescriptor, field protoreflect.Value) bool { all = shows(field); return all })
+			value.Range(func(described protoreflect.FieldDescriptor, field protoreflect.Value) bool {
+				all = notKeys[described.FullName()] || shows(field)
+				return all
+			})
 		case protoreflect.Map:
 			value.Range(func(_ protoreflect.MapKey, entry protoreflect.Value) bool { all = shows(entry); return all })
 		case protoreflect.List:
