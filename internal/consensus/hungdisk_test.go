@@ -75,7 +75,12 @@ func TestAReplicaNamesADiskThatHangsWithinAnEvent(t *testing.T) {
 	defer time.AfterFunc(patience, mend).Stop()
 	founded := make(chan error, 1)
 	go func() { founded <- node.Init(t.Context(), cluster{r}.addresses()) }()
-	eventually(t, func() bool { return strings.Contains(node.Status().Reason, "its disk has not finished") })
+	eventually(t, func() bool {
+		return len(founded) > 0 || strings.Contains(node.Status().Reason, "its disk has not finished")
+	})
+	if len(founded) > 0 {
+		require.FailNow(t, "the founding did not wait for the disk", "%v", <-founded)
+	}
 	require.True(t, node.DiskHangs())
 	require.Equal(t, Health{State: "stalled", Reason: node.Status().Reason}, node.CheckHealth(t.Context()))
 	_, err = node.Backup(t.Context(), io.Discard)

@@ -56,7 +56,7 @@ Starting `provedSeals` from none in place of all ended JC4 alone, and had four o
 ## Folders and upgrades
 
 No format changes. A seal of v0.8.0 is read only for where the log ended. A clean stop writes a file of the same name, whose only witness is replica 0, so that v0.8.0 never proves it after an upgrade is undone.
-`--crashed` is hidden, and passed on to replicas of v0.8.0.
+Until its first fence, a folder that v0.8.0 sealed [still needs its witnesses](../bugs/NR13.md) for a vouch.
 
 The losses of v0.8.0 stay possible until the last voter is upgraded, since its replicas go by their own rule.
 

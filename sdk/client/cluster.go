@@ -75,7 +75,7 @@ func (c *Client) Init(ctx context.Context) (clusterID uint64, err error) {
 }
 
 // Vouch states that the disk of the replica at address has lost nothing since that replica last served. If that is
-// false, acknowledged writes can be lost. Only a replica of v0.8.0 heeds crashed, and its refusal names them.
+// false, acknowledged writes can be lost. crashed matters only during an upgrade from v0.8.0, and a refusal names them.
 func (c *Client) Vouch(ctx context.Context, address string, crashed ...uint64) (*quarryv1.VouchResponse, error) {
 	return direct(ctx, c, address, clusterClient.Vouch, &quarryv1.VouchRequest{Crashed: crashed})
 }

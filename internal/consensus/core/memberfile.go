@@ -41,7 +41,7 @@ type memberFile struct {
 	writing sync.Mutex
 	// missing says that the folder was last used with a file that is not here.
 	missing bool
-	// knewFolder says that the file was this member's at the start, from a time when it served.
+	// knewFolder says that the file was this member's at the start, from a time when it took part.
 	knewFolder bool
 	// written is the record of the last write, and failure its result.
 	written *memberRecord
@@ -114,10 +114,10 @@ func (f *memberFile) markFolder() {
 	f.identity.saveBehind(id)
 }
 
-// advance follows each change of members, and the end of recovery.
+// advance follows each change of members, and each fence. From that on the replica acknowledges entries, long before it may serve.
 func (f *memberFile) advance() error {
 	before := f.record.Load()
-	due := before.Membership.Version != f.members.newest.Version || f.guard.recovered && before.Term != f.guard.fencingTerm || !f.isOwn()
+	due := before.Membership.Version != f.members.newest.Version || f.guard.fenced && before.Term != f.guard.fencingTerm || !f.isOwn()
 	if !due || !f.mayUpdate() {
 		return nil
 	}
@@ -139,7 +139,7 @@ func (f *memberFile) save() error {
 // tick keeps the record up with the log, and writes until the file has the latest.
 func (f *memberFile) tick() {
 	rested := !f.queued && f.clock.since(f.triedAt) >= memberFileTicks
-	if rested && f.guard.recovered && f.savedCommit() > f.record.Load().Commit {
+	if rested && f.guard.fenced && f.savedCommit() > f.record.Load().Commit {
 		f.update()
 	}
 	if f.written != f.record.Load() || f.failure != nil && rested {
@@ -150,7 +150,7 @@ func (f *memberFile) tick() {
 
 // close records how far the log has come by a clean stop. It runs outside Core.Do, beside Status.
 func (f *memberFile) close() {
-	if f.guard.recovered {
+	if f.guard.fenced && f.mayUpdate() {
 		f.update()
 		f.host.Run(MemberFileQueue, func() error { _ = f.write(); return nil }, nil) // The file may lag.
 	}
@@ -181,7 +181,7 @@ func (f *memberFile) update() memberRecord {
 		r = *f.record.Load()
 	}
 	r.Membership = f.members.newest
-	if f.guard.recovered {
+	if f.guard.fenced {
 		r.Term, r.Commit = f.guard.fencingTerm, f.savedCommit()
 	}
 	f.record.Store(&r)

@@ -107,3 +107,34 @@ func TestTheMemberFileIsWrittenOnceASecondAndOnlyAfterCommits(t *testing.T) {
 		require.InDelta(t, 5, file.writes-before, 1)
 	})
 }
+
+// The replica acknowledges entries while it is still applying its log, and crashes before it serves.
+func TestACopyFromBeforeARunThatNeverServedIsNoticed(t *testing.T) {
+	t.Parallel()
+	for _, rebooted := range []bool{false, true} {
+		inOneBoot(t, 3, func(t *testing.T, w *world) {
+			leader, others := w.leader()
+			slow, lagging := others[0], others[1]
+			w.clientsWait = false
+			w.stopCleanly(slow)
+			old := slow.snapshot()
+			slow.applyHangsUntil = w.now + time.Hour
+			slow.start()
+			w.await("its fence", func() bool { return slow.process.fenced })
+			lagging.kill()
+			w.commit()
+			w.run(50 * ms)
+			require.False(t, slow.serving())
+			kill(leader, slow)
+			slow.applyHangsUntil, w.keepsMemberFiles = 0, true
+			if slow.replaceDisk(old.disk); rebooted {
+				slow.memory = memory{}
+			} else {
+				slow.memberFile = old.memberFile
+			}
+			start(slow, lagging)
+			_, err := slow.vouch()
+			require.ErrorContains(t, err, "found empty or damaged")
+		})
+	}
+}

@@ -33,7 +33,7 @@ type anyCore interface {
 	Read(done func(index uint64, err error))
 	Found(id uint64, addresses []string) error
 	CheckBlankFounding(addresses []string) error
-	Vouch(done func(waitsFor string, err error))
+	Vouch(done func(waitsFor string, err error), crashed ...uint64)
 	AddMember(address string, learner bool, done func(id uint64, err error))
 	ReplaceMember(id uint64, address string, done func(error))
 	RemoveMember(id uint64, done func(error))

@@ -34,7 +34,9 @@ func newAuthor(seed uint64, c cast) *author {
 	if a.words == nil {
 		a.words = []string{""}
 	}
-	a.upgradedBy = 2 + a.IntN(5)
+	if a.upgradedBy = 2 + a.IntN(5); c.goesBackMidway {
+		a.machines, a.words, a.upgradedBy = some([]string{""}, "reboot"), []string{"vouch"}, scenesInAStory
+	}
 	return a
 }
 
@@ -56,11 +58,12 @@ func (a *author) next(s *stage) *scene {
 			c.acts[i].stop, c.acts[i].machine = oneOf(a, a.stops...), oneOf(a, a.machines...)
 		}
 	}
+	midway := a.upgrades && c.id <= a.upgradedBy
 	switch {
-	case a.upgrades && c.id <= a.upgradedBy:
-		a.drawReleases(s, &c)
-	case s.heldAt > 0 && a.IntN(5) < 2:
+	case (!midway || a.goesBackMidway) && s.heldAt > 0 && a.IntN(5) < 2:
 		a.drawLoss(s, &c, members)
+	case midway:
+		a.drawReleases(s, &c)
 	}
 	if a.spares > 0 && a.IntN(2) == 0 {
 		a.drawChange(s, &c)

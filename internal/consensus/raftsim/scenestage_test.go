@@ -193,10 +193,10 @@ func (s *stage) keepsPromise(voters int, more ...*replica) bool {
 	return 2*old < voters || s.halfMayBeOld && 2*old == voters
 }
 
-// mayGoBack holds only once the upgrade is over, since the last release loses writes by its own rule. A copy may still run it.
+// mayGoBack mostly waits for the end of the upgrade, since the last release loses writes by its own rule. A copy may still run it.
 func (s *stage) mayGoBack(r *replica) bool {
-	return s.keepsPromise(s.fewestVoters, r) &&
-		!slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.runsLastRelease && !other.damaged })
+	midway := slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.runsLastRelease && !other.damaged })
+	return s.keepsPromise(s.fewestVoters, r) && (!midway || s.goesBackMidway)
 }
 
 func (s *stage) cutOffThoseAway(c *scene) {

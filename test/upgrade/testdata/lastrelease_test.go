@@ -57,7 +57,7 @@ func (c *lastRelease) Handshake(g core.Greeting) error {
 	return c.Core.Handshake(convert[last.Greeting](g))
 }
 
-func (c *lastRelease) Vouch(done func(string, error)) { c.Core.Vouch(nil, done) }
+func (c *lastRelease) Vouch(done func(string, error), crashed ...uint64) { c.Core.Vouch(crashed, done) }
 
 func (c *lastRelease) Stopped() error {
 	if errors.Is(c.Core.Stopped(), last.ErrReopen) {
