@@ -27,13 +27,14 @@ SELECT set_config(name, value, true) FROM (VALUES
 ) AS wanted (name, value) WHERE current_setting(name, true) IS NOT NULL;
 `
 
-// backendName tells a server's process from any other that has had its number, there or on a standby.
-const backendName = "pid || '/' || extract(epoch FROM backend_start)"
+// serverName tells a server from its standby, whose processes may have the same numbers.
+const serverName = "extract(epoch FROM pg_postmaster_start_time())"
 
-// activity says what a process waits for, whether that is its client, and how much of a COPY it has read.
+// activity says what a process waits for, whether that is its client, and how much of a COPY it has read. Only its own user may see that.
 const activity = `
+SET LOCAL ROLE NONE;
 SELECT coalesce(wait_event_type, 'nothing'), wait_event_type IS NOT DISTINCT FROM 'Client', coalesce(bytes_processed, 0)
-FROM pg_stat_activity LEFT JOIN pg_stat_progress_copy USING (pid) WHERE ` + backendName + " = "
+FROM pg_stat_activity LEFT JOIN pg_stat_progress_copy USING (pid) WHERE pid || '/' || ` + serverName + " = "
 
 // session is a connection to PostgreSQL that is given up once it has fallen silent.
 //
@@ -53,7 +54,9 @@ func (d *database) connect(ctx context.Context) (_ *session, err error) {
 	}
 	connected.Store(true)
 	s.address = s.conn.PgConn().Conn().RemoteAddr().String()
-	if err := s.ask(ctx, "SELECT "+backendName+" FROM pg_stat_activity WHERE pid = pg_backend_pid()", &s.backend); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	if err := askOnce(ctx, s.conn, "SELECT pg_backend_pid() || '/' || "+serverName, &s.backend); err != nil {
 		disconnect(s.conn)
 		return nil, err
 	}
@@ -120,7 +123,7 @@ func (s *session) follow(ctx context.Context, every time.Duration, atWork func()
 		before, waitsFor, idle := read, "", true
 		err := s.askBeside(ctx, activity+literal(s.backend), &waitsFor, &idle, &read)
 		if err == nil && (!idle || read != before) {
-			s.logger.Info("PostgreSQL is still at work", "waits for", waitsFor)
+			s.logger.Info("PostgreSQL is still at work", "waits_for", waitsFor)
 			atWork()
 		}
 	}
