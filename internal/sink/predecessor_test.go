@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -105,4 +106,23 @@ func TestOnlyAClusterAndItsRestoresGoOnWhereItHasWritten(t *testing.T) {
 		require.NoError(t, errors.Join(mark(9, 1, 3), mark(0, 1, 3), mark(0, 1, 3, 4)))
 		require.ErrorContains(t, mark(0, 1, 3), "last written by the restored cluster 4")
 	}
+}
+
+func TestACompactedTopicThatHasLostItsMarkersSaysSo(t *testing.T) {
+	b := startBrokers(t)
+	b.ask(&kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
+		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "changes",
+		Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: "cleanup.policy", Value: new("compact")}, {Name: "delete.retention.ms", Value: new("0")}},
+	}}})
+	own := sink.Source{ID: 1, Format: sink.Format{Debezium: true}}
+	to, err := b.openFor(own, owner)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(to.Write(t.Context(), changesOfEachKind()[:1]), to.Mark(t.Context(), 9), to.Write(t.Context(), changesOfEachKind()[1:2])))
+	require.Eventually(t, func() bool {
+		b.Compact()
+		to, err := b.openFor(own, owner)
+		return err == nil && to.Marked() == 0
+	}, time.Minute, 10*time.Millisecond)
+	_, err = b.openFor(sink.Source{ID: 2, Format: own.Format, After: 9}, owner)
+	require.ErrorContains(t, err, "compaction has removed its markers")
 }

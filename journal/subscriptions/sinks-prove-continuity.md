@@ -1,0 +1,52 @@
+# Every run of a sink proves that it continues its destination
+
+## The problem
+
+A sink checked its destination once, and then trusted it. Testers, all models, found markers past gaps after a lost mount, a bucket that went back, an emptied topic, a copy of a folder and a trial restore.
+Only PostgreSQL's sink noticed, because its timestamp is written before the checkpoint. Elsewhere a marker follows the checkpoint, so a destination that was behind looked like one whose sink had crashed.
+
+## The rules
+
+1. `Sync` leaves a durable note of how far the destination goes, and fails if that is no longer what the run left.
+2. The checkpoint is saved with that note, as its bookmark.
+3. Any doubt ends the run. Every run, and every start before it takes anything over, compares the destination with the bookmark.
+
+| Destination | How far it goes | What shows a loss during a run |
+|---|---|---|
+| Folder | The name in `.marked` | Its working directory, which is renamed after each file |
+| Bucket | The timestamp in `.writer` | A step in `.writer`, and the ID |
+| Topic | Its last marker, and the sum of its partitions' end offsets | The end offsets before each marker, and each transaction's first |
+| Table | `resolved`, against the checkpoint itself, and [a total of its rows](table-proofs.md) | The same, in each commit |
+| Webhook | It cannot be asked | Nothing but its status |
+
+## Options
+
+These were weighed by argument. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Compare the last marker with the checkpoint | A crash leaves it behind too |
+| Write the marker before the checkpoint | One rule with no note. But a group's marker in Kafka must follow every part's checkpoint, and a reader that ignores transactions would see changes after an aborted marker |
+| Keep the note only at the destination, with a flag that it is kept | A copy from before the upgrade, or before the first note, lacks the flag |
+| Keep Kafka's note as a consumer group's offsets | It needs a new right, and expires after a week |
+| A record of progress from each part in each partition | Readers would get markers that fall, and 64 times as many |
+| Send again from what the destination has | The history before the checkpoint may be gone. The refusal's advice does that, and keeps the history first |
+| **A bookmark in the log** | Ships, from cluster version 9. Before that, a sink compares only with what it remembers |
+
+## What is not proved
+
+- A destination of v0.8.0 has no bookmark, and is believed the first time.
+- Readers delete files, so a copy that has the newest notes and lacks files passes.
+- Other producers can make up a topic's sum. Then only a loss that reaches back past the marker before the last shows, unless a running sink has seen it. That one saves a bookmark which no topic meets.
+
+## What failed
+
+- The first sum had only the partitions that a run had written, which proved almost nothing for a group's part. It is now read from the brokers, with their leaders' epochs, so that a deposed leader cannot report a loss.
+- The search for the last marker took aborted ones, so a sink that had noticed a loss could have hidden it from the next.
+- The table of events found that a sink with another `--format` showed a webhook a new ID before it was refused.
+
+## Cost
+
+`go test -tags thirdparty ./test/thirdparty -run S3Rate -rate-dir DIR`: a million changes of 300 bytes, on four cores of a busy machine, v0.8.0 and this in turn.
+MinIO took 163,608 and 157,758 a second before, and 134,775 and 158,623 after. Three earlier runs of v0.8.0 gave 135,476 to 157,955, so the difference is within the noise.
+A folder has one more sync for each marker, and a topic two more requests. Neither was timed.
