@@ -155,7 +155,7 @@ func (f *fixture) memberCommands() []call {
 		{
 			"quarry/recover", func() error { err := join(); spare.Kill(); return cmp.Or(err, os.RemoveAll(recovered)) },
 			func() error {
-				return f.quarry("recover --yes --data "+recovered+" "+spare.DataDir, "^Wrote the state", 2)
+				return f.quarry("recover --may-be-behind --yes --data "+recovered+" "+spare.DataDir, "^Wrote the state", 2)
 			},
 		},
 		timed("quarry/member/transfer", func() error { return f.quarry("member transfer", "leads", 1) }),
