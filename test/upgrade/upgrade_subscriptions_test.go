@@ -4,7 +4,6 @@ package upgrade
 
 import (
 	"net/http"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,12 +14,12 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
-// The sink is upgraded before the servers, or after them.
+// The sink is upgraded before the servers, or after them, when the old one may still be running.
 func TestUpgradeKeepsASubscriptionsPlaceAndSendsNoNewContents(t *testing.T) {
 	t.Parallel()
 	released := lastRelease.build(t)
 	for _, parts := range []string{"--parts=0", "--split-at=m"} {
-		for _, order := range []string{"sink first", "servers first"} {
+		for _, order := range []string{"sink first", "servers first", "beside the old"} {
 			t.Run(parts+", "+order, func(t *testing.T) {
 				t.Parallel()
 				c := harness.StartCluster(t, localcluster.Config{Replicas: 1, Binary: released})
@@ -41,7 +40,18 @@ func TestUpgradeKeepsASubscriptionsPlaceAndSendsNoNewContents(t *testing.T) {
 				old := harness.Command(t, "", released, c.Aimed(append([]string{"sink", "out", "--resolved-every=50ms"}, to.Flags...)...)...)
 				require.NoError(t, old.Start())
 				steps := []func(){
-					func() { replaceSink(c, old, to) },
+					func() {
+						if order != "beside the old" {
+							require.NoError(t, old.Cancel())
+							_ = old.Wait()
+						}
+						running := c.StartSink(to)
+						if parts != "--parts=0" {
+							c.AwaitPart(running)
+						} else if order == "beside the old" {
+							require.Error(t, old.Wait(), "it has been replaced")
+						}
+					},
 					func() {
 						for _, p := range c.Processes() {
 							p.Stop()
@@ -51,7 +61,7 @@ func TestUpgradeKeepsASubscriptionsPlaceAndSendsNoNewContents(t *testing.T) {
 						c.AwaitLoneVoter(c.Replicas[0])
 					},
 				}
-				if order == "servers first" {
+				if order != "sink first" {
 					steps[0], steps[1] = steps[1], steps[0]
 				}
 				for _, step := range steps {
@@ -69,10 +79,4 @@ func TestUpgradeKeepsASubscriptionsPlaceAndSendsNoNewContents(t *testing.T) {
 			})
 		}
 	}
-}
-
-func replaceSink(c *harness.Rig, old *exec.Cmd, to harness.Destination) {
-	require.NoError(c.T, old.Cancel())
-	_ = old.Wait()
-	c.StartSink(to)
 }

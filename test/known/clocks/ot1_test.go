@@ -30,6 +30,7 @@ func restartBeside(t *testing.T, slowBy time.Duration) {
 	for _, p := range c.Replicas[:2] {
 		require.NoError(t, p.Start())
 	}
+	(&harness.Rig{Cluster: c, T: t}).VouchFor(c.Replicas[:2]...)
 	var behind time.Duration
 	require.Eventually(t, func() bool {
 		asked := time.Now()
