@@ -68,8 +68,10 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+var errIncomplete = errors.New("the data folder is not whole")
+
 // incomplete refuses a folder that lacks a file.
 func (s *store) incomplete(cause error) error {
-	return fmt.Errorf("the data folder is not whole: %w: put the right file back, or if it is lost, run `quarry store remove %d --give-up-keys`, "+
-		"and start an empty folder under a new ID", cause, s.ID)
+	return fmt.Errorf("%w: %w: put the right file back, or if it is lost, run `quarry store remove %d --give-up-keys`, "+
+		"and start an empty folder under a new ID", errIncomplete, cause, s.ID)
 }

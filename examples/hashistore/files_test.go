@@ -155,6 +155,20 @@ func TestAFileThatIsOlderThanTheKitsRecordIsRefused(t *testing.T) {
 	require.ErrorContains(t, restart(), "copies is missing, or older")
 }
 
+func TestOnlyALearnersCopyIsGivenUpIfItLacksItsLog(t *testing.T) {
+	for _, learns := range []bool{true, false} {
+		d := newFolder(t, nil)
+		if d.copy.Region.Peers = []uint64{1, 2}; learns {
+			d.copy.Region.Peers, d.copy.Region.Roles = []uint64{2}, &region.Roles{Learners: []uint64{1}}
+		}
+		d.copies = map[uint64]copyRecord{}
+		require.NoError(t, d.change(func(copies map[uint64]copyRecord) bool { copies[1] = d.copy; return true }))
+		require.NoError(t, os.RemoveAll(d.folderOf(d.copy)))
+		require.Equal(t, learns, d.loadCopies() == nil)
+		require.Equal(t, learns, len(d.broken) == 1)
+	}
+}
+
 func TestACopyWhoseLogCouldNotBeMadeStopsNoStart(t *testing.T) {
 	d := newFolder(t, nil)
 	require.NoError(t, os.RemoveAll(d.folderOf(d.copy)))

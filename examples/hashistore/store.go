@@ -60,6 +60,9 @@ type store struct {
 	clients  sync.Map // store ID to *http.Client
 	counters sync.Map // a copy's folder to *counter
 
+	// broken are the regions of which the store is a learner, and lacks a file. Open drops those copies, and their leaders give them again.
+	broken []uint64
+
 	// saving is held from a change of the copies until that is on disk, and mu only while they are looked at.
 	saving, mu sync.Mutex
 	copies     map[uint64]copyRecord
@@ -116,7 +119,7 @@ func (s *store) begin() error {
 	return err
 }
 
-// loadCopies fails unless the folder has every file of theirs.
+// loadCopies fails unless the folder has every file of theirs, but for a learner's.
 func (s *store) loadCopies() error {
 	folders, _ := os.ReadDir(filepath.Join(s.dir, copiesFolder))
 	saved, err := os.ReadFile(filepath.Join(s.dir, copiesRecord))
@@ -132,7 +135,10 @@ func (s *store) loadCopies() error {
 		return err
 	}
 	for _, c := range s.copies {
-		if err := s.checkFiles(c); err != nil {
+		err := s.checkFiles(c)
+		if errors.Is(err, errIncomplete) && slices.Contains(c.Region.Learners(), s.ID) {
+			s.broken = append(s.broken, c.Region.ID)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -187,6 +193,11 @@ func (s *store) find(id uint64) (*group, copyRecord) {
 }
 
 func (s *store) Open(restored bool) error {
+	for _, id := range s.broken {
+		if err := s.Drop(id, storekit.Copy{}); err != nil {
+			return err
+		}
+	}
 	var all []copyRecord
 	err := s.change(func(copies map[uint64]copyRecord) bool {
 		for id, c := range copies {
