@@ -29,7 +29,7 @@ func (g *group) AppendEntries(id raft.ServerID, _ raft.ServerAddress, m *raft.Ap
 	}
 	// A heartbeat names no entry.
 	if through := lastIndexOf(m); response.Success && through > 0 && through >= m.LeaderCommitIndex {
-		g.answers.Store(to, answer{m.Term, time.Now()})
+		g.answers.Store(to, answer{m.Term, through, time.Now()})
 	}
 	if errors.Is(err, errNoCopy) {
 		g.offerCopy(to, m.Term)
@@ -54,9 +54,11 @@ func names(peers raft.Configuration, id raft.ServerID) bool {
 
 func lastIndexOf(m *raft.AppendEntriesRequest) uint64 { return m.PrevLogEntry + uint64(len(m.Entries)) }
 
+// mayRemove looks only at the leader's own entries. It may not know yet that earlier ones have committed, and need the peer for that.
 func mayRemove(m *raft.AppendEntriesRequest, id raft.ServerID) bool {
 	return slices.ContainsFunc(m.Entries, func(entry *raft.Log) bool {
-		return entry.Type == raft.LogConfiguration && entry.Index > m.LeaderCommitIndex && !names(raft.DecodeConfiguration(entry.Data), id)
+		return entry.Type == raft.LogConfiguration && entry.Term == m.Term && entry.Index > m.LeaderCommitIndex &&
+			!names(raft.DecodeConfiguration(entry.Data), id)
 	})
 }
 

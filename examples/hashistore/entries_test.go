@@ -2,9 +2,12 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
 )
 
 func entriesOf(first uint64, sizes ...int) (entries []*raft.Log) {
@@ -39,4 +42,16 @@ func TestAPeerLearnsOfItsRemovalOnlyOnceThatHasCommitted(t *testing.T) {
 	require.False(t, mayRemove(m, serverOf(2).ID))
 	m.LeaderCommitIndex++
 	require.False(t, mayRemove(m, serverOf(3).ID))
+	m.Term, m.LeaderCommitIndex = 1, 0
+	require.False(t, mayRemove(m, serverOf(3).ID), "a later leader sends that entry only to a peer that has been added again")
+}
+
+func TestALearnerLagsUntilItHasTheEntryThatAddedIt(t *testing.T) {
+	r := region.Region{ID: 1, Epoch: region.Epoch{ConfVer: 7}, Peers: []uint64{1}, Roles: &region.Roles{Learners: []uint64{2}}}
+	g := &group{id: 1, store: &store{copies: map[uint64]copyRecord{1: {Region: r}}}}
+	g.ID = 1
+	for through, lagging := range map[uint64][]uint64{6: {2}, 7: nil} {
+		g.answers.Store(uint64(2), answer{1, through, time.Now().Add(time.Hour)})
+		require.Equal(t, lagging, new(g.describe(1)).Lagging())
+	}
 }

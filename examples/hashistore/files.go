@@ -10,6 +10,7 @@ import (
 
 	"github.com/hashicorp/raft"
 	boltdb "github.com/hashicorp/raft-boltdb/v2"
+	"go.etcd.io/bbolt"
 )
 
 const (
@@ -50,7 +51,8 @@ func (s *store) createFiles(c copyRecord) error {
 	})
 }
 
-func (s *store) openFiles(c copyRecord) (f *files, err error) {
+// openFiles changes no log if it is only to check them, since a folder that is refused must not come to look newer.
+func (s *store) openFiles(c copyRecord, onlyToCheck bool) (f *files, err error) {
 	f = &files{store: s, dir: s.folderOf(c), counter: s.counterOf(c)}
 	path := filepath.Join(f.dir, logName)
 	if info, err := os.Stat(path); err != nil {
@@ -67,17 +69,19 @@ func (s *store) openFiles(c copyRecord) (f *files, err error) {
 	if f.FileSnapshotStore, err = raft.NewFileSnapshotStore(f.dir, 1, io.Discard); err != nil {
 		return nil, err
 	}
-	if f.BoltStore, err = boltdb.NewBoltStore(path); err != nil {
+	if f.BoltStore, err = boltdb.New(boltdb.Options{Path: path, BoltOptions: &bbolt.Options{ReadOnly: onlyToCheck}}); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	// Opening it was one more.
-	f.counter.count.Store(count + 1)
+	if !onlyToCheck {
+		// Opening it was one more.
+		f.counter.count.Store(count + 1)
+	}
 	return f, nil
 }
 
 // checkFiles fails if a copy's snapshot and log together lack anything.
 func (s *store) checkFiles(c copyRecord) error {
-	f, err := s.openFiles(c)
+	f, err := s.openFiles(c, true)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -58,7 +59,7 @@ func newFolder(t *testing.T, log terms) folder {
 const noCrash = 1000
 
 func (d folder) with(writes int, use func(*files) error) error {
-	f, err := d.openFiles(d.copy)
+	f, err := d.openFiles(d.copy, false)
 	require.NoError(d.t, err)
 	defer f.Close()
 	f.store = &crashing{writes}
@@ -145,7 +146,11 @@ func TestAFileThatIsOlderThanTheKitsRecordIsRefused(t *testing.T) {
 	}))
 	require.NoError(t, d.SaveRecord(storekit.FolderRecord, []byte(`{"Store":1}`)))
 	restart := func() error { return (&store{settings: d.settings}).loadCopies() }
-	require.NoError(t, restart())
+	whole, err := os.ReadFile(path)
+	require.NoError(t, errors.Join(err, restart()))
+	checked, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(whole, checked), "the replicas may yet refuse the folder, and its log must then look no newer")
 
 	require.NoError(t, os.WriteFile(path, old, 0o600))
 	for range 3 {

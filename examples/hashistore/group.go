@@ -73,7 +73,7 @@ func (s *store) run(c copyRecord, arrived *installation) {
 }
 
 func (g *group) replicate(c copyRecord, arrived *installation) (err error) {
-	if g.files, err = g.openFiles(c); err != nil {
+	if g.files, err = g.openFiles(c, false); err != nil {
 		return err
 	}
 	defer g.files.Close()

@@ -18,8 +18,8 @@ const lookEvery, laggingAfter = 20 * time.Millisecond, 2 * time.Second
 
 // answer is one that showed a peer to have all that was committed.
 type answer struct {
-	term uint64
-	at   time.Time
+	term, through uint64
+	at            time.Time
 }
 
 // leader returns the store that leads the region, or 0 if none is heard.
@@ -68,7 +68,10 @@ func (g *group) describe(term uint64) region.Region {
 	r, roles := c.Region, &region.Roles{Learners: c.Region.Learners()}
 	for _, peer := range slices.Concat(r.Peers, roles.Learners) {
 		last, _ := g.answers.Load(peer)
-		if a, _ := last.(answer); peer != g.ID && (a.term != term || time.Since(a.at) > laggingAfter) {
+		a, _ := last.(answer)
+		// A learner may have been a peer a moment ago, and have answered then.
+		former := slices.Contains(roles.Learners, peer) && a.through < r.Epoch.ConfVer
+		if peer != g.ID && (a.term != term || former || time.Since(a.at) > laggingAfter) {
 			roles.Lagging = append(roles.Lagging, peer)
 		}
 	}
