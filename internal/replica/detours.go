@@ -1,6 +1,11 @@
 package replica
 
-import "sync"
+import (
+	"strings"
+	"sync"
+
+	"quarry.example/quarry/server/internal/consensus"
+)
 
 // detours are the addresses to dial, by member ID, instead of those that the cluster has on record.
 type detours struct {
@@ -21,4 +26,12 @@ func (d *detours) address(id uint64, recorded string, current bool) string {
 		delete(d.via, id)
 	}
 	return via
+}
+
+// aim has advice to vouch for a member name where that is reached, since one that has moved is still on record at its old address.
+func (d *detours) aim(advice string, members []consensus.Member) string {
+	for _, m := range members {
+		advice = strings.ReplaceAll(advice, "vouch "+m.Address+"`", "vouch "+d.address(m.ID, m.Address, false)+"`")
+	}
+	return advice
 }

@@ -24,3 +24,33 @@ And a waiting client's position is heeded only while a voter is silent, so it do
 ## Since v0.8.0
 
 The member file records the commit index each second, so it exposes a copy of a running replica after a crash too. `TestCopiesOfRunningReplicasAreRefusedAfterACrash` and `TestACopyOfARunningReplicaCannotBeVouchedForAfterACrash` show it.
+
+## Still open: a member file that is in place, but lags
+
+A copy passes beside its true member file if it is from the last second before a power cut, or from while that file could not be written. It still takes a false vouch or a majority of old folders, and a reboot, since the memo exposes any copy until then.
+`go run ./test/known KC5 KC6` shows it for a file that could not be written.
+
+**No fix is possible unless each acknowledgement waits for a second disk, after the log's sync.** Take any write W, and two histories that both end in a power cut.
+
+- In the first, the power fails while W is being saved, and the folder never gets it. Every disk is sound, so the replicas must go on.
+- In the second, W is saved and acknowledged, and the folder is then put back to just before W. They must not.
+
+The folders are the same, memory is gone, and the other replicas can be made the same too. So only what is durable outside the folder can differ. It must have changed before W was acknowledged.
+And it must not change before W is durable in the folder, or the first history could show the same change, and a plain power cut would mark sound disks as old. So the two syncs cannot overlap, and a replica whose member file hangs or fails can acknowledge nothing.
+
+**That fix was built,** as [experiments/syncs/second-sync.patch](../../experiments/syncs/second-sync.patch), and both cases pass with it. `BenchmarkCommit/depth=8` ran in turns, on five cores and one disk of a busy machine:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Today | 0.91, 1.24, 0.91, 0.84 | 5.9, 10.3, 6.2, 8.3 |
+| With the second sync | 1.58, 1.88, 1.52, 1.43 | 11.0, 11.3, 8.8, 84.6 |
+
+It does not ship, since I judged what it brings to be worse than what it ends:
+
+- Every heartbeat waits for two syncs, and P4 is [already missed](KF24.md) in long runs with one.
+- A replica stops when either of two disks fails or hangs, which brings back [YA3](YA3.md) and [XC6](XC6.md). The manual puts the file on another disk, usually the system's, and those fill up together.
+- Those are ordinary faults. What it ends takes a false statement or most disks put back, which the promises exclude, and a snapshot that includes the file would still pass.
+
+Stopping a replica only once its file has lagged for some seconds would bound the loss, but not end it, and has the second of those costs.
+
+**What was narrowed.** `recover` [no longer calls](../consensus/recovering-a-folder.md) a crashed folder the newest. The file and the memo note a run [from its fence](NR14.md).

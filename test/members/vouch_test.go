@@ -207,3 +207,21 @@ func TestTheStatusNamesRecoverWhenAMajorityIsGone(t *testing.T) {
 	c.Replicas[1].Kill()
 	c.AwaitAdvice("`quarry recover ")
 }
+
+func TestTheAdviceNamesAMovedReplicaWhereItIsReached(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{Unpinned: true})
+	c.WaitHealthy()
+	first := c.Replicas[0]
+	c.Lose()
+	moved, err := c.Spawn(localcluster.Spec{Role: localcluster.RoleMeta, Args: func(p *localcluster.Process) []string {
+		return []string{"meta", "--data", c.Replicas[1].DataDir, "--listen", p.Addr}
+	}})
+	require.NoError(t, err)
+	first.AddEnv("QUARRY_PEER_VIA=2=" + moved.Addr)
+	require.NoError(t, first.Start())
+	c.AwaitAdvice("quarry member vouch " + first.Addr)
+	require.Contains(t, harness.Succeeds(t, "member", "vouch", first.Addr), "`quarry member vouch "+moved.Addr+"`")
+	harness.Succeeds(t, "member", "vouch", moved.Addr)
+	c.AwaitServing(first, moved)
+}

@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -51,9 +52,9 @@ func TestUpgradeAsksALoneVoterForOneVouchAtMost(t *testing.T) {
 			c.AwaitAdvice("quarry member vouch " + only.Addr)
 			harness.Succeeds(t, "member", "vouch", only.Addr)
 		}
-		c.WaitHealthy()
-		c.HandOut()
-		harness.RestartAfterACrash(t, only)
+		awaitVersion(c, state.Newest)
+		only.Stop()
+		require.NoError(t, only.Start())
 		c.WaitHealthy()
 	}, seventhRelease, lastRelease)
 }

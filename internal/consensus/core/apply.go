@@ -68,6 +68,9 @@ func (c *Core) handleApplied(last wal.Position) {
 	c.raft.applied = last
 	c.transfer.retryTimeoutNow()
 	c.recovery.maybeFinish()
+	if !c.identity.NeverGrows && c.guard.fenced && c.members.newest.isOnlyVoter(c.raft.id) && c.identity.whole() && !c.config.MayGrow() {
+		c.identity.markNeverGrows()
+	}
 }
 
 // haltingMachine passes nothing on once Apply has failed. Work that was queued

@@ -33,7 +33,7 @@ type identity struct {
 	Unserved bool `json:",omitempty"`
 	// Founding says that the folder has the snapshot which founds its cluster, and perhaps no log yet.
 	Founding bool `json:",omitempty"`
-	// NeverGrows says that its cluster was founded by a release that gives a lone voter no other.
+	// NeverGrows says that no release which gives a lone voter others can run its cluster, or has founded it.
 	NeverGrows bool `json:",omitempty"`
 	// HasMemberFile says that a MemberFile has been kept for this folder, and MemberFile names the last.
 	HasMemberFile bool   `json:",omitempty"`
@@ -155,6 +155,13 @@ func (s *identityStore) markFounder() error {
 		return nil
 	}
 	return s.save(s.mended())
+}
+
+// markNeverGrows spares the next start the question, since the commit that has answered it is saved only with a later entry.
+func (s *identityStore) markNeverGrows() {
+	id := s.identity
+	id.NeverGrows = true
+	s.saveBehind(id)
 }
 
 func (s *identityStore) clearDamage(done func()) {

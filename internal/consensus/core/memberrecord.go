@@ -20,7 +20,7 @@ type memberRecord struct {
 	Term, Commit uint64
 }
 
-func (r memberRecord) alone() bool { return slices.Equal(r.Membership.Voters(), []uint64{r.ID}) }
+func (r memberRecord) alone() bool { return r.Membership.isOnlyVoter(r.ID) }
 
 func (r memberRecord) isOf(id identity) bool {
 	return r.Cluster == id.Cluster && r.ID == id.ID && slices.Equal(r.Forks, id.Forks)
