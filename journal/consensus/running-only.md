@@ -64,3 +64,31 @@ The losses of v0.8.0 stay possible until the last voter is upgraded, since its r
 
 `TestScenes` runs the real code in the simulation. In each of 12 scenes, any replicas stop or crash together, are rebooted, moved, emptied or put back to any earlier copy, and one group meets. The operator's word is always true. A story that fails is cut down to what it needs.
 On v0.8.0's rule it found JC2, JC4 and KN2 within a minute. The earlier checks had missed them: no model had `--trust-disk`, five voters got only blind walks, and the storms restarted one replica at a time behind a new cut each time.
+
+It now runs in CI, with 100 stories for each of 14 casts:
+
+| Test | Adds |
+|---|---|
+| `TestScenes` | Three, four and five voters. Of four, two disks may be old |
+| `TestScenesWithLearners` | Learners, whose disks may all be lost |
+| `TestScenesWithChangesOfMembers` | Additions, removals and replacements, cut short or split at their commit. A removed machine may come back too |
+| `TestScenesWithTheLastRelease` | The core of v0.8.0 beside today's, which `TestUpgradeLosesNothingInAnyScenes` lays over the tree. Copies keep their release, and upgrades are undone |
+
+The maps' memory is outside Go's heap, and one early run grew to 50 GB under `GOGC=400`. A collection after each story bounds it.
+
+My first extension missed two losses that a tester then found by reading: [NR11](../bugs/NR11-NR12.md) and [NR13](../bugs/NR13.md). Each lay just outside what the stories could do, and each is now found within 70 stories.
+
+## The tests that changed
+
+| Tests | What became of them |
+|---|---|
+| `TestProcessesThatCrashBesideADead…` (two), `TestACleanRestartOutlasts…` (two), `TestFourOfFiveComeBack…`, `TestThreeOfFourComeBack…`, `TestABareMajorityRestartsCleanlyOneByOne`, `TestOneReplicaIsLostAndTheOthersRestartCleanly`, `TestAStartThatFailsKeepsTheSeal`, `TestSeedsWithAShutdownOfAllAtOnce`, `TestSeedsWithAnyFourOfFiveAfterCleanStops`, `TestCleanStops`, `TestOneBoot`, `TestAReplacementWaitsForALeader`, `TestUpgradeLowersNoMembersCounter`, `TestUpgradeOfAStoppedClusterCanBeUndone…` | They require the wait, and a given number of vouches to end it. Their checks of the data stay. Some are renamed |
+| `TestSeedsWithStopsAtAnyStepOfAStart`, `…CrashesAtAnyStepOfAStart`, `…AReplacement`, `TestAMemberThatDiedDuringAnUpgrade…`, `TestThreeOfFourLoseNothing…` | They vouch where asked |
+| Those with "sealed copy" or "seals" in their names that put copies back | Renamed, and vouching where a seal used to do. `TestASealedCopyCannotEraseWhatAMemoLetCommit` became `TestAnOldMachineGainsNothingByAnEarlierTrustedStart` |
+| `TestThreeOfFourWaitIfOneOfThemIsEmpty`, and a row of `TestWhichAnswersAreEnough` | Two recovered of four are now enough. `TestHalfOfNewVotersDoesNotSpeakForAMajorityOfTheOld` keeps the wait where it is needed |
+| `TestAWitnessOfTheLastSeal…`, `TestAStatementCountsForOthers…` | Replaced by `TestUpgradeTakesNoVouchWithoutAVoterThatSawTheStop` and the search, since only v0.8.0 writes seals |
+| The models of seals and memos, the three tests of testimony, `TestThreeWholeDisksOfFour`, `TestASealServesForOneStart`, `TestTheLastTwoOfThree…`, `TestTheSurvivorOfAnOutage…`, `TestACleanRestartInOneBoot…` | Deleted with what they tested |
+| `TestNoReaderSeesHalfOfALongSplitWhoseLeaderStops` | It reads from the restarted replica before it stops the next |
+| Three planted bugs about seals and memos | Replaced by three about the new rule |
+
+A model that wrote none of this read the first changes. It found two that were less strict, which were the guards of NR11 and NR13.
