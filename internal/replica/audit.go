@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -49,8 +50,8 @@ func (a *auditedCall) begin(ctx context.Context) {
 
 // end logs the outcome of a call that has begun, and of any other that turns out to have been administrative.
 func (a *auditedCall) end(ctx context.Context, answer []byte, err error) {
-	// The transport logs a denial. A write's first try may only fetch a position, and does nothing.
-	if a.op.audited == nil || errors.Is(err, refusal.Denied) || errors.Is(err, once.ErrForgotten) {
+	// The transport logs a denial of a call that never began. A write's first try may only fetch a position, and does nothing.
+	if a.op.audited == nil || !a.begun && errors.Is(err, refusal.Denied) || errors.Is(err, once.ErrForgotten) {
 		return
 	}
 	// A subscriber could fill the log with calls that were bound to fail.
@@ -98,7 +99,7 @@ func (s *Server) mayAdminister(caller security.Identity, asked proto.Message) bo
 	switch asked := asked.(type) {
 	case *quarryv1.SaveSubscriptionRequest:
 		owner, exists := s.state.SubscriptionOwner(asked.GetSubscription().GetName())
-		creates := !exists && !asked.GetMustExist() && !feeds.FromSubscriber(asked)
+		creates := !exists && !asked.GetMustExist() && !feeds.FromSubscriber(asked) && mayCreate(caller, asked)
 		return creates || (exists || !feeds.FromSubscriber(asked)) && !s.isRoutine(caller, asked, cmp.Or(owner, caller.AdministratorName()))
 	case *quarryv1.DropSubscriptionRequest:
 		owner, _ := s.state.SubscriptionOwner(asked.GetName())
@@ -106,6 +107,14 @@ func (s *Server) mayAdminister(caller security.Identity, asked proto.Message) bo
 	default:
 		return true
 	}
+}
+
+// mayCreate is false if the request is bound to be refused, whatever the state.
+func mayCreate(caller security.Identity, save *quarryv1.SaveSubscriptionRequest) bool {
+	_, err := security.Answer(caller.Limits, proto.CloneOf(save), func(save *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
+		return new(quarryv1.SaveSubscriptionResponse), feeds.ValidateSubscription(save.GetSubscription(), math.MaxUint64)
+	})
+	return err == nil
 }
 
 // auditJoining logs a new replica's request for a dead member's place, which comes by no operation.

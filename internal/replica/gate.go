@@ -13,10 +13,12 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/recall"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/replica/state/revocations"
 )
 
 // recallEvery is how often a replica that does not follow the log asks the others for revocations.
@@ -32,7 +34,9 @@ type gate struct {
 	saved uint64
 	// former reads for an emptied replica from its last cluster, whose numbers may not be those of its next.
 	former security.RevocationReader
-	remove func()
+	// restored has those of the state that a cluster is to be founded on, if the folder had any at the start.
+	restored *revocations.Table
+	remove   func()
 }
 
 type latch struct {
@@ -80,12 +84,13 @@ func (s *Server) shutGate() {
 
 // enforceSeed reads the revocations in restored state, which is applied only once a cluster has been founded on it.
 func (s *Server) enforceSeed() {
-	err := s.node.ReadSeed(func(seed *bufio.Reader) error {
-		all, err := s.state.RevocationsIn(seed)
-		security.Enforce(s.tls, all)
+	err := s.node.ReadSeed(func(seed *bufio.Reader) (err error) {
+		s.gate.restored, err = s.state.RevocationsIn(seed)
 		return err
 	})
-	if err != nil {
+	if err == nil {
+		security.Enforce(s.tls, s.gate.restored.All())
+	} else {
 		s.logger.Error("cannot read the restored state, so no cluster can be founded on it: restore again into an empty folder", "error", err)
 		s.gate.saved, s.gate.loaded.why = math.MaxUint64, "its restored state cannot be read: "+err.Error()
 	}
@@ -172,5 +177,16 @@ func (s *Server) checkNotRevoked(ctx context.Context) error {
 	s.enforceApplied()
 	// The caller's connection is closed as soon as its revocation is known.
 	s.recallRevocations(context.WithoutCancel(ctx))
+	return s.revocations.Check(security.PeerOf(ctx))
+}
+
+// checkMayFoundOn judges the caller by the restored state at an address. That replica is told to found by this one, and never sees the caller.
+func (s *Server) checkMayFoundOn(ctx context.Context, address string) error {
+	if s.tls == nil {
+		return nil
+	}
+	if err := recall.From(context.WithoutCancel(ctx), address, 0, &security.RevocationReader{TLS: s.tls}); err != nil {
+		return refusal.Unavailable.Because("%s has not said which certificates its restored state revokes: %s", address, refusal.From(err).Cause)
+	}
 	return s.revocations.Check(security.PeerOf(ctx))
 }

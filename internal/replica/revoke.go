@@ -44,9 +44,12 @@ func (s clusterService) Revoke(ctx context.Context, request *quarryv1.RevokeRequ
 }
 
 func (s clusterService) RecallRevocations(_ context.Context, request *quarryv1.RecallRevocationsRequest) (*quarryv1.RecallRevocationsResponse, error) {
-	if s.node.Status().Applied == 0 {
+	switch applied, lists := s.node.Status().Applied, request.GetCertificate() == ""; {
+	case applied == 0 && lists && s.gate.restored != nil:
+		return &quarryv1.RecallRevocationsResponse{Page: s.gate.restored.Page(request.GetAfter())}, nil
+	case applied == 0:
 		return nil, refusal.NotReady.Because("this replica has no state yet, and so knows of no revocation")
-	} else if request.GetCertificate() == "" {
+	case lists:
 		return &quarryv1.RecallRevocationsResponse{Page: s.state.Revocations(&quarryv1.ListRevocationsRequest{After: request.GetAfter()})}, nil
 	}
 	name, err := security.NameShown(s.tls, request)

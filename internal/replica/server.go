@@ -110,7 +110,7 @@ func Open(config Config) (*Server, error) {
 	s.node, err = consensus.Open(consensus.Config{
 		Dir: config.Dir, MemberFile: config.MemberFile, Dial: s.peerDialler(config.TLS), Logger: config.Logger, Seen: s.topology.highestSeen,
 		MemoDir: config.MemoDir, TrustDisk: config.TrustDisk,
-		OldestVersion: int(state.OldestLive), NewestVersion: int(state.Newest), NeverGrowsVersion: int(state.Version8),
+		MayFoundOn: s.checkMayFoundOn, OldestVersion: int(state.OldestLive), NewestVersion: int(state.Newest), NeverGrowsVersion: int(state.Version8),
 	}, s.writes)
 	if err != nil {
 		s.state.Map.Close()

@@ -22,8 +22,8 @@ const (
 	rereadPause = 250 * time.Millisecond
 	// askEvery is about how often a limited client looks for certificates that it has yet to ask about. Thousands hear of a revocation at once.
 	askEvery = 2 * time.Second
-	// askPatience is how long a caller that has been asked about before waits for a newer answer.
-	askPatience = 2 * time.Second
+	// usualPatience is how long the client's usual way to the replicas has, before each is asked by itself.
+	usualPatience = time.Second
 )
 
 // revocationWatch keeps a client's process from revoked certificates, of callers and of servers. Replicas push the number of the
@@ -43,6 +43,8 @@ type revocationWatch struct {
 	last    uint64
 	running bool
 	members []*quarryv1.Member
+	// current says that one of those replicas was up to date.
+	current bool
 }
 
 func newRevocationWatch(c *Client) *revocationWatch {
@@ -77,12 +79,10 @@ func (w *revocationWatch) vet(ctx context.Context, chain []*x509.Certificate) er
 	}
 	signature := string(chain[0].Signature)
 	if _, known := w.askedAbout.Load(signature); known {
-		ctx, cancel := context.WithTimeout(ctx, askPatience)
-		defer cancel()
-		_ = w.client.askAbout(ctx, chain) // Like any server that reaches no replica, it then goes by what it knows.
+		_ = w.askAbout(ctx, chain) // Like any server that reaches no replica, it then goes by what it knows.
 		return nil
 	}
-	err := w.client.askAbout(ctx, chain)
+	err := w.askAbout(ctx, chain)
 	if err == nil {
 		w.askedAbout.Store(signature, nil)
 	}
@@ -107,9 +107,18 @@ func (w *revocationWatch) hear(status *quarryv1.StatusResponse) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.members, w.last = status.GetMembers(), max(w.last, status.GetLastRevocation())
+	w.current = w.current || status.GetServing() && status.GetLeader() != 0 && !status.GetBehind() && !status.GetStuck()
+	w.openIfRead()
 	if w.reader.Lacks(w.last) && !w.running {
 		w.running = true
 		go w.run()
+	}
+}
+
+// openIfRead is called with the lock held.
+func (w *revocationWatch) openIfRead() {
+	if w.current && !w.reader.Lacks(w.last) {
+		w.gate.Open()
 	}
 }
 
@@ -134,6 +143,7 @@ func (w *revocationWatch) run() {
 		// After a final refusal, such as of this client's own certificate, the next status has it tried again.
 		running := w.reader.Lacks(w.last) && (err == nil || retryable(err))
 		w.running = running
+		w.openIfRead()
 		w.mu.Unlock()
 		if !running || !wake.Sleep(life, rereadPause) {
 			return
@@ -153,7 +163,7 @@ func (w *revocationWatch) askAboutOpen(ctx context.Context, earlier map[string]u
 	}
 	for _, chain := range security.OpenChains(w.reader.TLS) {
 		if signature := string(chain[0].Signature); asked[signature] != last {
-			if err := w.client.askAbout(ctx, chain); err == nil || !retryable(err) {
+			if err := w.askAbout(ctx, chain); err == nil || !retryable(err) {
 				asked[signature] = last
 			}
 		}
@@ -161,12 +171,37 @@ func (w *revocationWatch) askAboutOpen(ctx context.Context, earlier map[string]u
 	return asked
 }
 
-// catchUp returns once every revocation that has been heard of is in force.
-func (w *revocationWatch) catchUp(ctx context.Context) error {
+// read puts the revocations in force that have been heard of. It costs no handshake, but needs a majority. patience is for each page.
+func (w *revocationWatch) read(ctx context.Context, patience time.Duration) error {
 	return w.reader.CatchUp(w.heard(), func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
 		page := new(quarryv1.ListRevocationsResponse)
 		return page, w.client.readOnLink(ctx, wire.OpRevocations, request, page)
 	})
+}
+
+// catchUp is read, unless there is no majority.
+func (w *revocationWatch) catchUp(ctx context.Context) error {
+	err := w.read(ctx, usualPatience)
+	if err == nil || !retryable(err) {
+		return err
+	}
+	cluster, addresses := w.replicas()
+	return recall.FromEach(addresses, func(address string) error { return recall.From(ctx, address, cluster, &w.reader) })
+}
+
+// askAbout puts the revocation of a chain's name in force, if there is one. Like catchUp it can do without a majority.
+func (w *revocationWatch) askAbout(ctx context.Context, chain []*x509.Certificate) error {
+	usual, cancel := context.WithTimeout(ctx, usualPatience)
+	defer cancel()
+	known, err := unary(usual, w.client, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.RecallRevocations, security.Show(chain))
+	security.Enforce(w.reader.TLS, known.GetPage().GetRevocations())
+	if err == nil || !retryable(err) {
+		return err
+	}
+	cluster, addresses := w.replicas()
+	return recall.FromEach(addresses, func(address string) error { return recall.About(ctx, address, cluster, w.reader.TLS, chain) })
 }
 
 // awaitRevocations precedes a server's registration. The gate may have opened on the word of a replica that was behind.
@@ -181,7 +216,7 @@ func (c *Client) awaitRevocations(ctx context.Context) error {
 	if err := c.persistAt(ctx, leaderOnly, nil, func(context.Context, framed.Target) error { return nil }); err != nil {
 		return err
 	}
-	if err := w.catchUp(ctx); err != nil {
+	if err := w.read(ctx, c.config.Timeout); err != nil {
 		return err
 	}
 	w.gate.Open()

@@ -72,12 +72,5 @@ func (c *Client) LearnRevocationOf(ctx context.Context, chain []*x509.Certificat
 	if security.OwnLimits(c.config.TLS) == nil {
 		return nil
 	}
-	return c.askAbout(ctx, chain)
-}
-
-// askAbout puts the revocation of a chain's name in force, if there is one.
-func (c *Client) askAbout(ctx context.Context, chain []*x509.Certificate) error {
-	known, err := unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.RecallRevocations, security.Show(chain))
-	security.Enforce(c.config.TLS, known.GetPage().GetRevocations())
-	return err
+	return c.revocations.askAbout(ctx, chain)
 }

@@ -128,6 +128,16 @@ func TestWhatAnAdministratorDoesWithATenantsSubscriptionIsLogged(t *testing.T) {
 	s.awaitAudited(`who=` + s.feeds[0].Name + ` role=feed .* for=admin .*orders.* outcome=done`)
 }
 
+func TestATenantsCallsThatAreBoundToFailAreNotLoggedAsBegun(t *testing.T) {
+	s := startShared(t, 1)
+	tenant := s.Tenant("acme", acme)
+	require.ErrorIs(t, harness.ErrorOf(tenant.CreateSubscription(t.Context(), client.NamedSubscription{Name: "doomed", Range: keymap.Prefix([]byte("t/globex/"))})), client.ErrDenied)
+	require.ErrorIs(t, harness.ErrorOf(tenant.CreateSubscription(t.Context(), client.NamedSubscription{Name: "doomed", TTL: time.Millisecond})), client.ErrInvalid)
+	require.NoError(t, harness.ErrorOf(tenant.CreateSubscription(t.Context(), client.NamedSubscription{Name: "orders"})))
+	s.awaitAudited(`who=acme .*orders.* outcome=begun`)
+	require.Empty(t, s.audited(`who=acme .*doomed`))
+}
+
 func TestAFeedServerOnlyConsumesForOthers(t *testing.T) {
 	s := startShared(t, 1)
 	tenant, feed := s.Tenant("acme", acme), s.Holder(security.Feed)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/replica/state/revocations"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -27,13 +28,13 @@ func (m *Machine) Revocations(request *quarryv1.ListRevocationsRequest) *quarryv
 	return m.revocations.Page(request.GetAfter())
 }
 
-// RevocationsIn reads all of them from the start of a snapshot, and leaves the machine as it is.
-func (m *Machine) RevocationsIn(snapshot *bufio.Reader) ([]*quarryv1.Revocation, error) {
+// RevocationsIn reads them from the start of a snapshot, and leaves the machine as it is.
+func (m *Machine) RevocationsIn(snapshot *bufio.Reader) (*revocations.Table, error) {
 	t, err := readTables(snapshot, m.Map)
 	if err != nil {
 		return nil, err
 	}
-	return t.revocations.All(), nil
+	return t.revocations, nil
 }
 
 // RevocationOf returns a name's, which must not be changed, or nil.

@@ -2,11 +2,13 @@
 package recall
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -27,20 +29,58 @@ const (
 	retryPause   = 100 * time.Millisecond
 )
 
-// From puts in force what the replica at address has applied, and reader lacks. cluster is 0 for any.
-func From(ctx context.Context, address string, cluster uint64, reader *security.RevocationReader) error {
-	conn, err := dial.GRPC(address, reader.TLS, security.Replica)
+// at calls use with a way to ask the replica at address. cluster is 0 for any.
+func at(ctx context.Context, address string, cluster uint64, config *tls.Config, use func(ask question) error) error {
+	conn, err := dial.GRPC(address, config, security.Replica)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	ctx = metadata.AppendToOutgoingContext(ctx, wire.ClusterHeader, strconv.FormatUint(cluster, 10))
-	return reader.CatchUp(math.MaxUint64, func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+	return use(func(request *quarryv1.RecallRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, pagePatience)
 		defer cancel()
-		known, err := quarryv1.NewClusterServiceClient(conn).RecallRevocations(ctx, &quarryv1.RecallRevocationsRequest{After: request.GetAfter()})
+		known, err := quarryv1.NewClusterServiceClient(conn).RecallRevocations(ctx, request)
 		return known.GetPage(), err
 	})
+}
+
+type question func(*quarryv1.RecallRevocationsRequest) (*quarryv1.ListRevocationsResponse, error)
+
+// From puts in force what the replica at address has applied, and reader lacks.
+func From(ctx context.Context, address string, cluster uint64, reader *security.RevocationReader) error {
+	return at(ctx, address, cluster, reader.TLS, func(ask question) error {
+		return reader.CatchUp(math.MaxUint64, func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+			return ask(&quarryv1.RecallRevocationsRequest{After: request.GetAfter()})
+		})
+	})
+}
+
+// About is From for one certificate's name, which is all that a limited config may ask about.
+func About(ctx context.Context, address string, cluster uint64, config *tls.Config, chain []*x509.Certificate) error {
+	return at(ctx, address, cluster, config, func(ask question) error {
+		page, err := ask(security.Show(chain))
+		security.Enforce(config, page.GetRevocations())
+		return err
+	})
+}
+
+// FromEach asks all the addresses at once, and waits for them. It fails only if none has answered.
+func FromEach(addresses []string, ask func(address string) error) error {
+	failures := make([]error, len(addresses))
+	var all sync.WaitGroup
+	for i, address := range addresses {
+		all.Go(func() {
+			if err := ask(address); err != nil {
+				failures[i] = refusal.Unavailable.Because("%s: %s", address, refusal.From(err).Cause)
+			}
+		})
+	}
+	all.Wait()
+	if slices.Contains(failures, nil) {
+		return nil
+	}
+	return cmp.Or(append(failures, refusal.Unavailable.Because("no replica is known"))...)
 }
 
 // Gate is the security.Gate of a process that saves no revocations. Its owner opens it once it has read them in its usual way.
@@ -84,22 +124,16 @@ func (g *Gate) Await(ctx context.Context, _ []*x509.Certificate) error {
 func (g *Gate) askUntilOpen() {
 	for alive := true; alive && g.opened.Err() == nil; alive = wake.Sleep(g.life, retryPause) {
 		cluster, addresses := g.replicas()
-		var all sync.WaitGroup
-		answered := false
-		for _, address := range addresses {
-			all.Go(func() {
-				// The addresses may lead to different clusters, whose numbers have nothing in common.
-				err := From(g.life, address, cluster, &security.RevocationReader{TLS: g.tls})
-				g.mu.Lock()
-				defer g.mu.Unlock()
-				if answered = answered || err == nil; err != nil {
-					g.failure = fmt.Sprintf(" (%s: %s)", address, refusal.From(err).Cause)
-				}
-			})
-		}
-		all.Wait()
-		if answered {
+		err := FromEach(addresses, func(address string) error {
+			// The addresses may lead to different clusters, whose numbers have nothing in common.
+			return From(g.life, address, cluster, &security.RevocationReader{TLS: g.tls})
+		})
+		if err == nil {
 			g.Open()
+			return
 		}
+		g.mu.Lock()
+		g.failure = " (" + refusal.From(err).Cause + ")"
+		g.mu.Unlock()
 	}
 }
