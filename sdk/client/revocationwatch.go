@@ -107,7 +107,8 @@ func (w *revocationWatch) hear(status *quarryv1.StatusResponse) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.members, w.last = status.GetMembers(), max(w.last, status.GetLastRevocation())
-	w.current = w.current || status.GetServing() && status.GetLeader() != 0 && !status.GetBehind() && !status.GetStuck()
+	follows := status.GetLeader() != 0 && !status.GetBehind() && !status.GetStuck()
+	w.current = w.current || status.GetServing() && (follows || status.GetLeader() == status.GetId())
 	w.openIfRead()
 	if w.reader.Lacks(w.last) && !w.running {
 		w.running = true

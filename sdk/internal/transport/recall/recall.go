@@ -80,7 +80,7 @@ func FromEach(addresses []string, ask func(address string) error) error {
 	if slices.Contains(failures, nil) {
 		return nil
 	}
-	return cmp.Or(append(failures, refusal.Unavailable.Because("no replica is known"))...)
+	return cmp.Or(cmp.Or(failures...), refusal.Unavailable.Because("no replica is known"))
 }
 
 // Gate is the security.Gate of a process that saves no revocations. Its owner opens it once it has read them in its usual way.
