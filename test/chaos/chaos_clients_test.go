@@ -134,6 +134,7 @@ func (w *chaos) takeTimestamp(ctx context.Context, _ *rand.Rand, c *client.Clien
 	call := w.now()
 	if at, err := c.Timestamp(ctx); err == nil && c == w.current.Load().Client {
 		taken := stamp{during: during{call, w.now()}, at: at}
+		w.givers.Store(at, c)
 		w.note(func() { w.stamps = append(w.stamps, taken) })
 	}
 }
@@ -176,12 +177,13 @@ func (w *chaos) subscribe(ctx context.Context, rng *rand.Rand, keys keyRange) {
 	var s *stream
 	harness.Every(ctx, 50*time.Millisecond, func() {
 		if s == nil || s.expired || s.resolved() == 0 {
-			call := w.now()
-			now, err := w.current.Load().Client.Timestamp(ctx)
+			call, c := w.now(), w.current.Load().Client
+			now, err := c.Timestamp(ctx)
 			if err != nil {
 				return
 			}
 			s = w.newStream(keys, stamp{during: during{call: call}, at: now})
+			s.givenBy = c
 		}
 		// Some sessions are short, so that it also resumes.
 		batches := 20 << rng.IntN(8)
@@ -200,6 +202,8 @@ func (w *chaos) replay(ctx context.Context, rng *rand.Rand) {
 	if w.note(func() { taken = w.stamps }); len(taken) > 0 {
 		i := rng.IntN(chaosKeys)
 		s := w.newStream(keyRange{chaosKey(i), chaosKey(i + 1)}, taken[rng.IntN(len(taken))])
+		giver, _ := w.givers.Load(s.after)
+		s.givenBy, _ = giver.(*client.Client)
 		_ = w.follow(ctx, s, func(resolved region.Timestamp) bool { return resolved < taken[len(taken)-1].at })
 	}
 }
@@ -216,7 +220,12 @@ func (w *chaos) follow(ctx context.Context, s *stream, more func(resolved region
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Range: s.keys.bytes(), After: max(s.after, s.resolved()), Contents: s.resolved() == 0})
+	options := client.SubscribeOptions{Range: s.keys.bytes(), After: max(s.after, s.resolved()), Contents: s.resolved() == 0}
+	// A timestamp goes with its cluster's ID. One from before a restore that kept the feeds goes without.
+	if s.givenBy == c.Client {
+		options.ClusterID = c.Client.ClusterID()
+	}
+	feed, err := c.Client.Subscribe(ctx, options)
 	if err == nil {
 		defer feed.Close()
 	}
@@ -228,6 +237,9 @@ func (w *chaos) follow(ctx context.Context, s *stream, more func(resolved region
 		}
 		if batch.Resolved != 0 {
 			s.events = append(s.events, event{at: batch.Resolved})
+			if batch.Resolved > options.After {
+				s.givenBy = c.Client
+			}
 		}
 		wanted = more(batch.Resolved)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/test/harness"
 )
@@ -100,8 +101,10 @@ type restoration struct {
 // stream is what a subscriber got from its contents on, through reconnects and restores.
 type stream struct {
 	during
-	keys    keyRange
-	after   region.Timestamp
+	keys  keyRange
+	after region.Timestamp
+	// givenBy is the client of the cluster that gave its latest timestamp.
+	givenBy *client.Client
 	events  []event
 	expired bool
 }
