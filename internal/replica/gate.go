@@ -32,8 +32,9 @@ type gate struct {
 	informed latch
 	// saved is the position up to which the folder's log was known to be committed.
 	saved uint64
-	// former reads for an emptied replica from its last cluster, whose numbers may not be those of its next.
-	former security.RevocationReader
+	// While it belongs to no cluster it asks the one that it joins, or else its last. strangers reads those, whose numbers may not be its next one's.
+	joins     []consensus.Member
+	strangers security.RevocationReader
 	// restored has those of the state that a cluster is to be founded on, if the folder had any at the start.
 	restored *revocations.Table
 	remove   func()
@@ -64,10 +65,13 @@ func (l *latch) await(ctx context.Context) error {
 }
 
 // shutGate precedes Run.
-func (s *Server) shutGate() {
+func (s *Server) shutGate(joins []string) {
 	g, node := &s.gate, s.node.Status()
 	g.loaded, g.informed, g.saved = newLatch("it is loading its data folder"), newLatch("it is asking the other replicas"), node.Commit
-	g.former.TLS = s.tls
+	g.strangers.TLS = s.tls
+	for _, address := range joins {
+		g.joins = append(g.joins, consensus.Member{Member: core.Member{ID: math.MaxUint64, Address: address, Learner: true}})
+	}
 	if s.tls == nil {
 		g.loaded.pass()
 		g.informed.pass()
@@ -136,8 +140,10 @@ func (s *Server) keepRecalling(ctx context.Context) {
 // It opens the gate as soon as a majority of the voters has been heard.
 func (s *Server) recallRevocations(ctx context.Context) (loaded bool) {
 	node, reader := s.node.Status(), &s.revocations
-	if node.ClusterID == 0 {
-		node.ClusterID, node.Members, reader = node.LastCluster, s.node.FormerMembers(), &s.gate.former
+	if node.ClusterID == 0 && len(s.gate.joins) > 0 {
+		node.Members, reader = s.gate.joins, &s.gate.strangers
+	} else if node.ClusterID == 0 {
+		node.ClusterID, node.Members, reader = node.LastCluster, s.node.FormerMembers(), &s.gate.strangers
 	}
 	voters := slices.DeleteFunc(slices.Clone(node.Members), func(m consensus.Member) bool { return m.Learner })
 	var heard atomic.Int64

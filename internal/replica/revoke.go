@@ -49,6 +49,8 @@ func (s clusterService) RecallRevocations(_ context.Context, request *quarryv1.R
 		return &quarryv1.RecallRevocationsResponse{Page: s.gate.restored.Page(request.GetAfter())}, nil
 	case applied == 0:
 		return nil, refusal.NotReady.Because("this replica has no state yet, and so knows of no revocation")
+	case !lists && request.GetAfter() > s.state.LastRevocation():
+		return nil, refusal.NotReady.Because("this replica has yet to apply revocation %d", request.GetAfter())
 	case lists:
 		return &quarryv1.RecallRevocationsResponse{Page: s.state.Revocations(&quarryv1.ListRevocationsRequest{After: request.GetAfter()})}, nil
 	}

@@ -54,7 +54,9 @@ type Config struct {
 	TLS *tls.Config
 	// PeerVia gives, by member ID, addresses to dial instead of the ones the cluster has on record.
 	PeerVia map[uint64]string
-	Logger  *slog.Logger
+	// Joins are addresses of the cluster that Join will be called for, if any.
+	Joins  []string
+	Logger *slog.Logger
 }
 
 // Server is one replica.
@@ -117,7 +119,7 @@ func Open(config Config) (*Server, error) {
 		return nil, errors.Join(err, s.port.Close())
 	}
 	s.opened.Store(s.node)
-	s.shutGate()
+	s.shutGate(config.Joins)
 	s.writes.Bind(s.node)
 	s.state.Map.PostponeIndex(s.node.Replaying)
 	s.state.Map.IsNews = s.node.IsNews

@@ -11,3 +11,5 @@
 **Test.** `TestASinkThatHasReadTheRevocationsServesItsFirstCallerInAnOutage`.
 
 **Cost.** None.
+
+The same sink 360 ms from the replicas never opened its gate at all, since a new connection and a call had one second. They now have two.

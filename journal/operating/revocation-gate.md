@@ -20,8 +20,8 @@ with no answer from a replica that loads for 40 s.
 
 | Process | Once |
 |---|---|
-| A replica | It has applied what its folder knew to be committed, and asked each member for up to a second. Or a majority of the voters has answered, so that a rolling restart does not wait for a long load |
-| An emptied replica | It has asked the members that its member file names |
+| A replica | It has applied what its folder knew to be committed, and asked each member for up to two seconds. Or a majority of the voters has answered, so that a rolling restart does not wait for a long load |
+| An emptied replica | It has asked the addresses of `--join`, or else the members that its member file names |
 | A feed server, gateway, store or sink | It has read the list as far as an up-to-date replica has it. If a caller comes sooner, it asks every replica that it knows of, with no need of a majority, and one answer will do. A replica without state gives none |
 | A tenant's sink | A replica has answered about that caller |
 

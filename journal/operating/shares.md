@@ -13,8 +13,9 @@ One tenant took all of the feed servers' memory ([JT1](../bugs/JT1.md)) and all 
 
 | Pool | What keeps one holder from taking it | Test |
 |---|---|---|
-| A feed server's memory: connections, streams, feeds, scans, proxies, taps and long requests | The rule, across servers | `TestATenantLeavesEachFeedServerMemoryForOthersThoughItComesThroughAnother` |
+| A feed server's memory: connections, streams, feeds, scans, proxies, taps, hosted streams and long requests | The rule, across servers | `TestATenantLeavesEachFeedServerMemoryForOthersThoughItComesThroughAnother` |
 | An HTTP port's requests | The rule | `TestNoHolderTakesAllOfAnHTTPPortsRequests` |
+| An HTTP port's connections with a request under way | The rule | `TestATenantsUnfinishedRequestsHaveOnlyAShareOfAnHTTPPortsConnections` |
 | A feed server's or gateway's descriptors | The rule | `TestATenantLeavesDescriptorsForOthers` |
 | A replica's connections and open calls | Room is made from whoever burdens it most, and a tenant's connections now count together | `TestATenantsManyLightConnectionsCostNoOtherItsPlace` |
 | Hosted streams | No more than it leaves, as before | Package `hosted` |

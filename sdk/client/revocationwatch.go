@@ -194,15 +194,16 @@ func (w *revocationWatch) catchUp(ctx context.Context) error {
 
 // askAbout puts the revocation of a chain's name in force, if there is one. Like catchUp it can do without a majority.
 func (w *revocationWatch) askAbout(ctx context.Context, chain []*x509.Certificate) error {
+	shown := security.Show(chain, w.heard())
 	usual, cancel := context.WithTimeout(ctx, usualPatience)
 	defer cancel()
-	known, err := unary(usual, w.client, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.RecallRevocations, security.Show(chain))
+	known, err := unary(usual, w.client, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.RecallRevocations, shown)
 	security.Enforce(w.reader.TLS, known.GetPage().GetRevocations())
 	if err == nil || !retryable(err) {
 		return err
 	}
 	cluster, addresses := w.replicas()
-	return recall.FromEach(addresses, func(address string) error { return recall.About(ctx, address, cluster, w.reader.TLS, chain) })
+	return recall.FromEach(addresses, func(address string) error { return recall.About(ctx, address, cluster, w.reader.TLS, shown) })
 }
 
 // awaitRevocations precedes a server's registration. The gate may have opened on the word of a replica that was behind.

@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -167,12 +168,17 @@ func (s *Subscription) lost(err error) {
 type feedNetwork struct{ *Subscription }
 
 func (n feedNetwork) Open(server string, request *quarryv1.SubscribeRequest) merge.Stream {
-	request.Label, request.ClusterId = n.options.Name, n.client.ClusterID()
-	return n.client.feedPool().Stream(n.ctx, server, request, func(bool) { n.news.Raise() })
+	request.Label = n.options.Name
+	return n.stream(server, request)
 }
 
 func (n feedNetwork) Probe(server string, request *quarryv1.SubscribeRequest) merge.Probe {
-	request.ClusterId = n.client.ClusterID()
+	return n.stream(server, request)
+}
+
+// stream names the caller for which a feed server subscribes, whose share of the servers it is to take. Any other subscriber has none.
+func (n feedNetwork) stream(server string, request *quarryv1.SubscribeRequest) *feedconn.Stream {
+	request.ClusterId, request.Claimant = n.client.ClusterID(), uint64(security.PeerOf(n.ctx).Claimant())
 	return n.client.feedPool().Stream(n.ctx, server, request, func(bool) { n.news.Raise() })
 }
 

@@ -320,6 +320,10 @@ func TestATenantReadsTheMetricsOfItsOwnSink(t *testing.T) {
 	}
 	require.NoError(t, harness.ErrorOf(fetch(t, tenant.TLS, sink.HTTPAddr, "/metrics", nil)))
 
+	// An answer must hold as of the last revocation that the tenant has heard of, which a follower may lack.
+	_, err = overGRPC(s.Replicas[0].Addr, security.Replica, allMethods()["RecallRevocations"])(t, tenant.TLS, security.Show([]*x509.Certificate{tenant.TLS.Certificates[0].Leaf}, 3))
+	require.ErrorContains(t, err, "has yet to apply revocation 3")
+
 	// Whoever could ask with a certificate of their own making could try names.
 	forged := harness.StartCluster(t, localcluster.Config{TLS: true, Replicas: 1}).Tenant("leaked", acme)
 	require.ErrorIs(t, tenant.LearnRevocationOf(t.Context(), []*x509.Certificate{forged.TLS.Certificates[0].Leaf}), client.ErrInvalid)

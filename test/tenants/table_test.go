@@ -111,7 +111,7 @@ func (s *shared) rows() map[string][]row {
 		},
 		"RecallRevocations": {
 			{request: &pb.RecallRevocationsRequest{}, all: "SECRET"},
-			{request: security.Show([]*x509.Certificate{s.Tenant("revoked", acme).TLS.Certificates[0].Leaf}), own: "revoked"},
+			{request: security.Show([]*x509.Certificate{s.Tenant("revoked", acme).TLS.Certificates[0].Leaf}, 0), own: "revoked"},
 		},
 		"Status":             {{request: &pb.StatusRequest{}, own: "members"}},
 		"ListStores":         {{request: &pb.ListStoresRequest{}, own: "address"}},

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
@@ -22,6 +23,9 @@ const (
 	// headerByteCost is the memory that a byte of a header takes, if the lines are as short as can be.
 	// maxHeaderLines bounds that for a request that has left the lobby.
 	headerByteCost, maxHeaderLines = 24, 256
+
+	// maxAdmitted bounds the connections that requests with certificates keep outside the lobby. It is more than the routes allow that last.
+	maxAdmitted = 512
 
 	headerTimeout  = 10 * time.Second
 	requestTimeout = time.Minute
@@ -89,6 +93,7 @@ func (w *Web) Serve(ctx context.Context, handler http.Handler, logger *slog.Logg
 }
 
 func admitting(next http.Handler) http.Handler {
+	admitted := fairshare.NewPool(maxAdmitted)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		lines := 0
 		for _, values := range r.Header {
@@ -98,6 +103,15 @@ func admitting(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 			http.Error(w, fmt.Sprintf("invalid: %d header lines are past the limit of %d", lines, maxHeaderLines), http.StatusRequestHeaderFieldsTooLarge)
 			return
+		}
+		if claimant := security.PeerOf(r.Context()).Claimant(); claimant != 0 {
+			own := admitted.Of(claimant)
+			if !own.TryAcquire(1) {
+				w.Header().Set("Connection", "close")
+				http.Error(w, "overloaded: this caller has its share of this port's connections", http.StatusTooManyRequests)
+				return
+			}
+			defer own.Release(1)
 		}
 		account := accept.AccountOf(r.Context())
 		account.Admit()

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// pagePatience is how long a replica has for each page. One that is down must hold nothing up.
-	pagePatience = time.Second
+	// pagePatience is how long a replica has for each page. One that is down must hold little up, but the first page takes four round trips.
+	pagePatience = 2 * time.Second
 	retryPause   = 100 * time.Millisecond
 )
 
@@ -56,10 +56,10 @@ func From(ctx context.Context, address string, cluster uint64, reader *security.
 	})
 }
 
-// About is From for one certificate's name, which is all that a limited config may ask about.
-func About(ctx context.Context, address string, cluster uint64, config *tls.Config, chain []*x509.Certificate) error {
+// About is From for the name in a question of security.Show's, which is all that a limited config may ask about.
+func About(ctx context.Context, address string, cluster uint64, config *tls.Config, shown *quarryv1.RecallRevocationsRequest) error {
 	return at(ctx, address, cluster, config, func(ask question) error {
-		page, err := ask(security.Show(chain))
+		page, err := ask(shown)
 		security.Enforce(config, page.GetRevocations())
 		return err
 	})

@@ -42,13 +42,14 @@ func (r *RevocationReader) CatchUp(number uint64, list func(*quarryv1.ListRevoca
 	return nil
 }
 
-// Show returns the question whether a caller is revoked, for a process that may not read the list.
-func Show(chain []*x509.Certificate) *quarryv1.RecallRevocationsRequest {
+// Show returns the question whether a caller is revoked, for a process that may not read the list. Only a replica that has the
+// revocation with the number asOf answers it.
+func Show(chain []*x509.Certificate, asOf uint64) *quarryv1.RecallRevocationsRequest {
 	var text []byte
 	for _, link := range chain {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: link.Raw})...)
 	}
-	return &quarryv1.RecallRevocationsRequest{Certificate: string(text)}
+	return &quarryv1.RecallRevocationsRequest{Certificate: string(text), After: asOf}
 }
 
 // NameShown returns the name in such a question, if one of config's authorities issued it.
