@@ -1,5 +1,5 @@
 """Usage: consumer.py NAME FILE URL...  Appends a named subscription's changes to FILE. The URLs are feed servers' --http."""
-import http.client, itertools, json, os, ssl, sys, time, urllib.error, urllib.parse, urllib.request
+import fcntl, http.client, itertools, json, os, ssl, sys, time, urllib.error, urllib.parse, urllib.request
 
 def follow(name, servers, tls=None, receipt=""):  # Confirms each receipt once the caller has dealt with its line.
     if folder := os.environ.get("QUARRY_TLS"):
@@ -21,9 +21,9 @@ def follow(name, servers, tls=None, receipt=""):  # Confirms each receipt once t
         time.sleep(0.5)
 
 with open(sys.argv[2], "ab") as out, open(sys.argv[2], "rb") as earlier:
+    fcntl.flock(out, fcntl.LOCK_EX)  # A second process waits for the file, or it could cut lines that the first has confirmed.
     out.truncate(sum(len(line) for line in earlier if line.endswith(b"\n")))  # A crash may have torn the last line.
     for event, line in follow(sys.argv[1], sys.argv[3:]):
         if "key" in event:
             out.write(line)
-        elif "receipt" in event:
-            out.flush(); os.fsync(out.fileno())
+        elif "receipt" in event: out.flush(); os.fsync(out.fileno())

@@ -170,7 +170,7 @@ func (s *Subscription) explain(err error) error {
 	}
 	resolved := max(s.options.After, s.told)
 	if s.feed != nil && s.lookback.idle() {
-		resolved = s.feed.Resolved()
+		resolved = max(s.feed.Resolved(), s.told)
 	}
 	if s.named != nil && resolved >= s.named.saved.Checkpoint {
 		s.named.expiredAfter.Store(uint64(resolved))

@@ -85,6 +85,8 @@ type Feed struct {
 	// told is the last resolved timestamp that was given.
 	told   region.Timestamp
 	toldAt time.Time
+	// reached is that of the piece that was last read.
+	reached region.Timestamp
 
 	// While inContents, those of the keys before contentsFrom have been given. begun is the start of a change that comes in parts.
 	inContents          bool
@@ -203,10 +205,15 @@ func (f *Feed) readable() []*piece {
 		}
 	default:
 		f.byResolved = append(f.byResolved[:0], f.pieces...)
-		slices.SortFunc(f.byResolved, func(a, b *piece) int { return cmp.Or(byResolved(a, b), a.readAt.Compare(b.readAt)) })
+		slices.SortFunc(f.byResolved, func(a, b *piece) int {
+			return cmp.Or(cmp.Compare(a.reached(), b.reached()), a.readAt.Compare(b.readAt))
+		})
 	}
 	return f.byResolved
 }
+
+// reached is how far it has been read. Its resolved timestamp alone would keep a piece with a stuck key behind all others for good.
+func (p *piece) reached() region.Timestamp { return max(p.resolved, p.newest) }
 
 func (f *Feed) owesContents(p *piece) bool { return f.inContents && p.keys.EndsAfter(f.contentsFrom) }
 
@@ -226,6 +233,7 @@ func (f *Feed) pass(p *piece, m feedwire.Message, now time.Time) feedwire.Messag
 		p.resolved, p.resolvedAt, p.advanced = m.Resolved, now, true
 		p.leastLag = min(p.leastLag, now.Sub(m.Resolved.Time()))
 	}
+	f.reached = p.reached()
 	if f.inContents {
 		f.endRetreats(func(r retreat) bool { return r.keys().Overlaps(p.keys) }) // None of those may come twice.
 		f.passContents(m)

@@ -70,7 +70,7 @@ func (u *union) readable() []*Feed {
 	case u.InContents():
 		return u.owing[:1]
 	default:
-		slices.SortStableFunc(u.feeds, byTold)
+		slices.SortStableFunc(u.feeds, func(a, b *Feed) int { return cmp.Compare(a.reached, b.reached) })
 		return u.feeds
 	}
 }
