@@ -25,3 +25,17 @@ An heir that was heard but has lost its connection, or gives no epoch and term, 
 **Cost.** A move whose `Handover` did not come from `Release`, or whose taker has the SDK of v0.6.0, waits for its report. `storenode` and the replicated example are of the first kind, and report at once. A wrong report now stops the feeds of its keys, until it is reset and their owner has reported. Each change of a route costs a feed server one search. The store protocol has one more number for each part, sent only if asked for.
 
 **Tests.** `TestAStoreThatTheMapHasReplacedIsNotFollowed`, `TestKeysInTransitGoOnlyToAStoreThatWasHandedThem`, `TestNoWriteIsPassedOnceItsLeadersReportIsHeard` and `TestReportsThatAreHeardLateHoldNothingUp`, in `internal/feed/simulation`. `TestCaptureHearsOfALeaderFromTheMapAlone`, in `internal/feed/capture`.
+
+## Whether the rest can be fixed
+
+Let A be the deposed store that ticks on, and B its heir, which commits at W. A feed goes wrong when it resolves a tick of A that is past W. There are three stretches of time.
+
+1. **B has committed, and its report is not saved.** The map, A's stream and every other store's are as in a history in which B never took over and is only silent. In that one the feed must advance, or a dead store would stop other stores' feeds. No rule in a feed server or a replica tells them apart. This is the known case.
+2. **The report is saved, and this server has not heard it.** The server could hold each tick until its watch had passed a read of the map that began after that tick.
+3. **It has heard.** That is fixed.
+
+Closing the second was designed, and not built. Alone it gives no promise that can be stated: the rules let B commit before it reports, a late report is an ordinary fault, and so the first stretch is as long as ever.
+Both close only if B also waits for its report's acknowledgement before its first commit. That is one more obligation, which guards against a store that breaks one: A and B are the same program, and one that keeps the present rule, to tick only for keys that it has confirmed, needs neither.
+Its price would fall on every sound cluster. An idle watch answers five times a second, so each resolved timestamp would be about 200 ms later, by arithmetic. And every feed would stand still whenever its server's watch fell behind, as in another range's takeover, which breaks P9.
+
+So the first stretch cannot be fixed outside the stores, and the second is a choice.

@@ -4,6 +4,8 @@
 
 **Cause.** A sink looks at the subscription's destination, and then resumes it. If another saves its own destination between the two, the resume fences that one, and its answer makes this one refuse.
 
-**Why it is open.** The replicas would have to refuse a resume that names another destination, which changes how a command is applied. Letting a fenced sink resume again would let a replaced one take the subscription back.
+**Fix.** From cluster version 9 a resume is refused if another has come since its sender's read, or if it names another destination: see [conditions](../subscriptions/conditions.md). Letting a fenced sink resume again would have let a replaced one take the subscription back.
 
-**Case.** `TestLF2_*` holds the resume back in a relay.
+**Cost.** None.
+
+**Test.** `TestOfTwoSinksThatStartTogetherOneGoesOn` holds the resume back in a relay.

@@ -10,8 +10,10 @@
 
 **Left.** An HTTPS port answers plain HTTP with 400, and so may a sound receiver that dislikes an empty request. Only a request with lines tells them apart, and that needs the subscription.
 
-**Later.** A subscription [remembers its destination](../subscriptions/sinks-guess-nothing.md#where-the-changes-go), so a sink with any other URL is refused before it takes over. One with the same URL, whose wrong header gets 400 or 5xx, still ends the healthy one.
+**Later.** A subscription [remembers its destination](../subscriptions/sinks-guess-nothing.md#where-the-changes-go), so a sink with any other URL is refused before it takes over. One with the same URL, whose wrong header got 400 or 5xx, still ended the healthy one.
 
-**Cost.** A receiver that resets the connection at every empty request keeps a sink waiting.
+**Last fix.** A sink whose empty request gets neither 2xx nor 409 takes nothing over while the replicas say that the subscription is in use, and keeps asking. To require that answer always would have stopped receivers that dislike empty requests and work today.
 
-**Tests.** `TestAWebhookThatWantsACertificateAdmitsNoSinkWithout`, `TestAWebhookTurnsASinkAwayBeforeItTakesOver`, and the known case.
+**Cost.** A receiver that resets the connection at every empty request keeps a sink waiting. One that fails them gets one working sink at a time, and after a crash that sink's successor waits for up to 6 s.
+
+**Tests.** `TestAWebhookThatWantsACertificateAdmitsNoSinkWithout`, `TestAWebhookTurnsASinkAwayBeforeItTakesOver` and `TestASinkThatItsWebhookDoesNotAdmitEndsNoOther`.

@@ -9,7 +9,8 @@ Until the heir's report came, a feed server that started on those keys took the 
 
 **Cost.** A server that attaches such a key gets its later changes only once the open write has ended. Its resolved timestamp waited for that before too.
 
-**Limit.** The fix is in `storefeed`, so a store keeps the bug until it is built with this release's.
+**Limit.** The fix is in `storefeed`, so a store kept the bug until it was built with v0.8.0's. Feed servers now take no answer from one of v0.7.0, and log the step: `TestNoAnswerIsTakenFromAStoreThatCanDisorderChanges`.
+They know it by its flags, which offer proofs and no sums, so a store in another language must offer both or no proofs. They cannot mend its answers instead: a write that began after the deposed store's last tick is in no hold, so nothing shows that a change was left out.
 
 **Wrong guesses.** Reading ahead of a held range, shared taps, and a log whose keys were stopped and started. A check of each key's order where capture appends to the log settled it.
 With nine tenths of reports 7 s late and writes held for 60 ms, that check failed in the first run of 3,000 regions.

@@ -4,10 +4,8 @@
 
 | ID | Cause |
 |---|---|
-| JF2 | Streams with previous values or over HTTP run a Go client inside the server, which retries for ever while keep-alives go out |
 | JF3, JD1 | A stream with previous values takes 16 MiB of the shared 128 for a long change, and keeps it while it waits for a store |
 | JD3 | An unanswered question is charged to the memory that admits all subscribers |
-| JF4 | The merge of several prefixes always reads the least resolved first, and a stuck one always has a message |
 | JF6 | The server's own client has a stream, with its own credit, for each range, and only long values are counted |
 | JF7 | A question opens a stream for every range, and keeps each one's memory until all are answered |
 | JL1 | Every range of a store is charged at the length of the longest that it has named |
