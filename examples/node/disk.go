@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"log"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,48 +20,20 @@ const (
 
 // engine is a storenode.Engine on Pebble.
 type engine struct {
-	db *pebble.DB
+	database
 	// aroundWrite is called before and after each write. Tests use it to slow the disk and to fail it.
 	aroundWrite func(written bool) error
-
-	// open is held for reading by each read, since feed servers' may outlast the node.
-	open   sync.RWMutex
-	closed bool
-
-	// ordering is held to put a batch in Pebble's log, but not while that is synced. saves counts those that are in it.
-	ordering sync.Mutex
-	saves    uint64
-	baton    baton
+	// saves counts the batches that are in Pebble's log. It is guarded by ordering, which is not held while that is synced.
+	saves uint64
 }
 
-func openEngine(dir string) (*engine, error) {
-	baton, err := findBaton(dir)
-	if err != nil {
+func openEngine(dir string) (e *engine, err error) {
+	e = &engine{aroundWrite: func(bool) error { return nil }}
+	if err := e.openFolder(dir); err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
-	if err != nil {
-		return nil, err
-	}
-	e := &engine{db: db, baton: baton, aroundWrite: func(bool) error { return nil }}
 	e.saves, err = e.Saves()
 	return e, err
-}
-
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
-// exitOnFailure ends the process, as a failed write to Pebble's log does. Pebble would retry for good, and hold up every write and Close.
-var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
-	log.Fatalf("the disk has failed: %v: make room on it or mend it, and start the store again", err)
-}}
-
-func (e *engine) close() error {
-	e.open.Lock()
-	defer e.open.Unlock()
-	e.closed = true
-	return e.db.Close()
 }
 
 func (e *engine) each(from, to []byte, visit func(key, value []byte) error) error {
@@ -107,6 +77,9 @@ func (b *batch) putChange(c region.Change) {
 
 // write makes a batch durable. If it is counted, it returns the count.
 func (e *engine) write(counted bool, fill func(*batch)) (saves uint64, err error) {
+	if err := e.allowWrites(); err != nil {
+		return 0, err
+	}
 	b := &batch{Batch: e.db.NewBatch()}
 	defer b.Close()
 	if fill(b); b.err != nil {

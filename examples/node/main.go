@@ -130,7 +130,7 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 		Capacity: func() (total, available uint64, err error) {
 			// What other programs keep on the disk is no part of this store's capacity.
 			usage, err := vfs.Default.GetDiskUsage(s.dir)
-			return n.engine.db.Metrics().DiskSpaceUsage() + usage.AvailBytes, usage.AvailBytes, err
+			return n.engine.usedBytes() + usage.AvailBytes, usage.AvailBytes, err
 		},
 	})
 	if err != nil {

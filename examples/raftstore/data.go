@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"log"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,37 +13,22 @@ import (
 
 // data is the committed versions of users' keys. Any goroutine may read it.
 type data struct {
-	db *pebble.DB
+	database
 	// replacing is held to take a snapshot or discard history, since either could undo part of the other.
 	replacing sync.Mutex
-
-	// ordering is held to commit a batch.
-	ordering sync.Mutex
-	baton    baton
-
-	// open is held for reading by each read, since feed servers' may outlast the store.
-	open   sync.RWMutex
-	closed bool
 }
 
-type quietLogger struct{ pebble.Logger }
+func openData(dir string) (*data, error) {
+	d := new(data)
+	return d, d.openFolder(dir)
+}
 
-func (quietLogger) Infof(string, ...any) {}
-
-// exitOnFailure ends the process, as a failed write to Pebble's log does. Pebble would retry for good, and hold up every write and Close.
-var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
-	log.Fatalf("the disk has failed: %v: make room on it or mend it, and start the store again", err)
-}}
-
-func openData(dir string) (d *data, err error) {
-	d = new(data)
-	if d.baton, err = findBaton(dir); err == nil {
-		d.db, err = pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
+// saveRoll may come before the store is open.
+func (d *data) saveRoll(roll []byte) error {
+	if err := d.allowWrites(); err != nil {
+		return err
 	}
-	if errors.Is(err, syscall.EAGAIN) {
-		err = fmt.Errorf("another process is using the data folder %s: %w", dir, err)
-	}
-	return d, err
+	return d.db.Set([]byte{rollPrefix}, roll, pebble.Sync)
 }
 
 // write commits a batch. The store stops after an error.
@@ -60,13 +42,6 @@ func (d *data) write(b *pebble.Batch, how *pebble.WriteOptions) error {
 		return err
 	}
 	return b.Commit(how)
-}
-
-func (d *data) close() {
-	d.open.Lock()
-	defer d.open.Unlock()
-	d.closed = true
-	_ = d.db.Close()
 }
 
 // versionKey sorts by the user's key, whatever bytes that has, and then by timestamp.

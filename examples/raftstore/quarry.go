@@ -42,19 +42,13 @@ var recordPrefixes = map[string]byte{storekit.FolderRecord: folderPrefix, storek
 // SaveRecord commits the folder's record together with the turn's batch.
 func (q quarry) SaveRecord(name string, value []byte) error {
 	if name == storekit.RollRecord {
-		return q.db.Set([]byte{rollPrefix}, value, pebble.Sync)
+		return q.saveRoll(value)
 	}
 	check(q.batch.Set([]byte{folderPrefix}, value, nil))
 	return q.commit(pebble.Sync)
 }
 
-func (q quarry) Open(restored bool) error {
-	if restored {
-		q.beUnsure()
-	}
-	q.running.Go(q.loop)
-	return nil
-}
+func (q quarry) Open(restored bool) error { return q.startLoop(restored) }
 
 func (q quarry) Discard(point region.Timestamp) error {
 	q.readEach(q.find(func(*group) bool { return true }), func(held state) { check(q.discard(held.Range, point)) })

@@ -9,6 +9,7 @@
 //     it. Make none before [Store.Open]. If a write or Synced fails, send nothing more, and end the context that [New] was given.
 //     The mark shows only that the kit's record is the newest. So before [Kit.Start], refuse a folder in which any other file that
 //     it needs is missing or older: libraries make a missing log anew, or replay the logs that they find.
+//     Change no file before Open, so that a folder which is refused can be mended.
 //  2. Lead. Call [Kit.Lead] once the store has won an election and has applied all that earlier leaders committed, and again when
 //     the region changes. Call [Kit.Resign] when it stops leading, and [Kit.Split] when it applies a split.
 //  3. Apply. Every write comes from [Store.Propose]. Apply it only if it [Write.Fits], and call [Kit.Applied] in the order of the log.

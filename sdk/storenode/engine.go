@@ -17,7 +17,7 @@ type Engine interface {
 	// Save makes a batch durable, all or none, and returns how many batches the folder has had up to and including it.
 	// The count is saved with the batch, and follows the order of commits: a crash, or a copy of the folder, that has the
 	// count n has exactly the first n batches. So an engine must not open a folder that lacks a file with some of those,
-	// as Pebble does by itself if a log is missing.
+	// as Pebble does by itself if a log is missing. It should change no file before the first Save, so that a folder which is refused can be mended.
 	Save(Batch) (saves uint64, err error)
 	// Saves returns that count.
 	Saves() (uint64, error)

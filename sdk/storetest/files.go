@@ -25,6 +25,9 @@ func (s *suite) missingFiles() {
 		s.commitOn("the only peer commits writes", saved, 1)
 		s.stop(1)
 		lacks := s.takeAwayAFile(store, harmless)
+		if lacks == "" {
+			s.putAFileBack(store)
+		}
 		s.start(store)
 		s.mustHold(fmt.Sprintf("a node has served from a folder that lacks %q (obligation 9)", lacks), saved, 1)
 		more = lacks != ""
@@ -37,10 +40,7 @@ func (s *suite) takeAwayAFile(store *store, harmless map[string]bool) string {
 		if harmless[file.role] {
 			continue
 		}
-		partial := store.Setting
-		partial.Dir, partial.Disk = s.TempDir(), func(bool) error { return nil }
-		must(s.T, os.CopyFS(partial.Dir, os.DirFS(store.Dir)))
-		must(s.T, os.Remove(filepath.Join(partial.Dir, file.path)))
+		partial := s.without(store, file.path)
 		if err := s.Refusal(s.T, partial); err != nil {
 			s.Logf("without %s: %v", file.path, err)
 			must(s.T, os.RemoveAll(partial.Dir))
@@ -51,6 +51,33 @@ func (s *suite) takeAwayAFile(store *store, harmless map[string]bool) string {
 		return file.path
 	}
 	return ""
+}
+
+// without returns a store's setting with a copy of its folder, less a file.
+func (s *suite) without(store *store, path string) Setting {
+	partial := store.Setting
+	partial.Dir, partial.Disk = s.TempDir(), func(bool) error { return nil }
+	must(s.T, os.CopyFS(partial.Dir, os.DirFS(store.Dir)))
+	must(s.T, os.Remove(filepath.Join(partial.Dir, path)))
+	return partial
+}
+
+// putAFileBack gives a stopped store a folder on which it has been started without the newest file, as a supervisor would try.
+func (s *suite) putAFileBack(store *store) {
+	path := s.filesOf(store.Dir)[0].path
+	partial := s.without(store, path)
+	content, err := os.ReadFile(filepath.Join(store.Dir, path))
+	must(s.T, err)
+	store.Dir = partial.Dir
+	for range 3 {
+		if s.Refusal(s.T, partial) == nil {
+			return
+		}
+	}
+	must(s.T, os.WriteFile(filepath.Join(partial.Dir, path), content, 0o600))
+	if err := s.Refusal(s.T, partial); err != nil {
+		s.Fatalf("a node has damaged a folder that it refused, and does not start once %s is back (obligation 9): %v", path, err)
+	}
 }
 
 // file has a role that outlasts the numbers in its path, such as the second newest of the logs.

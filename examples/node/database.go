@@ -1,0 +1,135 @@
+package main
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// database is Pebble, on a folder that has been seen to lack no file.
+type database struct {
+	dir string
+	// db is replaced once, by allowWrites.
+	db *pebble.DB
+	// allowWrites comes before each write. Until the replicas have accepted the folder's mark, it is only read: its newest log may be
+	// missing. Pebble would number its new files past that, and delete it once it was put back.
+	allowWrites func() error
+
+	// open is held for reading by each read, since feed servers' may outlast the store.
+	open   sync.RWMutex
+	closed bool
+
+	// ordering is held to put a batch in Pebble's log.
+	ordering sync.Mutex
+	baton    baton
+}
+
+func (d *database) openFolder(dir string) error {
+	files, _ := os.ReadDir(dir)
+	used := slices.ContainsFunc(files, func(f os.DirEntry) bool { return filepath.Ext(f.Name()) == ".log" || filepath.Ext(f.Name()) == ".sst" })
+	d.dir, d.allowWrites = dir, func() error { return nil }
+	if err := d.openPebble(used); err != nil || !used {
+		return err
+	}
+	d.allowWrites = sync.OnceValue(d.reopen)
+	if err := d.findBaton(); err != nil {
+		return errors.Join(err, d.close())
+	}
+	return nil
+}
+
+func (d *database) openPebble(readOnly bool) (err error) {
+	d.db, err = pebble.Open(d.dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure), ReadOnly: readOnly})
+	switch d.closed = err != nil; {
+	case errors.Is(err, pebble.ErrDBDoesNotExist):
+		return d.lacks("marker.manifest.*")
+	case errors.Is(err, syscall.EAGAIN):
+		return fmt.Errorf("another process is using the data folder %s: %w", d.dir, err)
+	default:
+		return err
+	}
+}
+
+func (d *database) reopen() error {
+	d.open.Lock()
+	defer d.open.Unlock()
+	if d.closed {
+		return pebble.ErrClosed
+	}
+	_ = d.db.Close() // It has nothing to save.
+	return d.openPebble(false)
+}
+
+func (d *database) close() error {
+	d.open.Lock()
+	defer d.open.Unlock()
+	if d.closed {
+		return nil
+	}
+	d.closed = true
+	return d.db.Close()
+}
+
+func (d *database) usedBytes() uint64 {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if d.closed {
+		return 0
+	}
+	return d.db.Metrics().DiskSpaceUsage()
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// exitOnFailure ends the process, as a failed write to Pebble's log does. Pebble would retry for good, and hold up every write and Close.
+var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
+	log.Fatalf("the disk has failed: %v: make room on it or mend it, and start the store again", err)
+}}
+
+// baton shows whether a folder has every batch up to its last. Pebble replays whichever logs it finds, and the newest has the newest mark.
+// So each batch sets a key with its number, and deletes that of the batch before, unless that was the first. A gap leaves other keys than those two.
+type baton uint64
+
+func (n baton) key() []byte { return binary.BigEndian.AppendUint64([]byte{batonPrefix}, uint64(n)) }
+
+// pass is for each batch, in the order of their commits.
+func (n *baton) pass(b *pebble.Batch) (err error) {
+	if *n > 1 {
+		err = b.SingleDelete(n.key(), nil)
+	}
+	*n++
+	return errors.Join(err, b.Set(n.key(), nil, nil))
+}
+
+func (d *database) findBaton() error {
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{batonPrefix}, UpperBound: []byte{batonPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	var found []baton
+	for it.First(); it.Valid(); it.Next() {
+		d.baton = baton(binary.BigEndian.Uint64(it.Key()[1:]))
+		found = append(found, d.baton)
+	}
+	if err := it.Close(); err != nil || len(found) == 0 {
+		return err
+	} else if found[0] != 1 || len(found) > 2 {
+		return d.lacks("*.log")
+	}
+	return nil
+}
+
+func (d *database) lacks(pattern string) error {
+	return fmt.Errorf("the data folder is not whole: it lacks a file %s: put that back, or if it is lost, give up the store "+
+		"(see `quarry store remove --help`), and start an empty folder under a new ID", filepath.Join(d.dir, pattern))
+}
