@@ -94,7 +94,7 @@ func (g *group) answerAppend(ctx context.Context, m *raft.AppendEntriesRequest) 
 	// The library would commit entries of its own beyond these, which the leader may not have.
 	m.LeaderCommitIndex = min(m.LeaderCommitIndex, lastIndexOf(m))
 	// It also refuses what it cannot compare with its log. But what a snapshot covers is committed, and so the same for every leader.
-	if covered := g.files.covered.Load(); m.PrevLogEntry < covered {
+	if covered := g.files.covered.Load(); m.PrevLogEntry <= covered {
 		m.PrevLogEntry, m.Entries = 0, slices.DeleteFunc(m.Entries, func(entry *raft.Log) bool { return entry.Index <= covered })
 	}
 	return g.deliver(ctx, m.Term, m)

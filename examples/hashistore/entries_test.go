@@ -26,13 +26,16 @@ func TestAPieceHasOneEntryOrFewBytes(t *testing.T) {
 func TestAnAppendCommitsNoMoreThanItShowsAndSkipsWhatASnapshotHas(t *testing.T) {
 	g := &group{store: new(store), ctx: t.Context(), files: new(files), calls: make(chan raft.RPC)}
 	g.files.covered.Store(11)
-	go func() {
-		rpc := <-g.calls
-		rpc.Respond(rpc.Command, nil)
-	}()
-	delivered, err := g.answerAppend(t.Context(), &raft.AppendEntriesRequest{PrevLogEntry: 9, Entries: entriesOf(10, 1, 1, 1), LeaderCommitIndex: 99})
-	require.NoError(t, err)
-	require.Equal(t, &raft.AppendEntriesRequest{Entries: entriesOf(12, 1), LeaderCommitIndex: 12}, delivered)
+	for _, previous := range []uint64{9, 11} {
+		go func() {
+			rpc := <-g.calls
+			rpc.Respond(rpc.Command, nil)
+		}()
+		sent := &raft.AppendEntriesRequest{PrevLogEntry: previous, Entries: entriesOf(10, 1, 1, 1)[previous-9:], LeaderCommitIndex: 99}
+		delivered, err := g.answerAppend(t.Context(), sent)
+		require.NoError(t, err)
+		require.Equal(t, &raft.AppendEntriesRequest{Entries: entriesOf(12, 1), LeaderCommitIndex: 12}, delivered)
+	}
 }
 
 func TestAPeerLearnsOfItsRemovalOnlyOnceThatHasCommitted(t *testing.T) {

@@ -30,6 +30,8 @@ type files struct {
 	}
 	dir     string
 	counter *counter
+	// blank says that the log had not been given its buckets when it was opened, as a crash of an earlier release may have left it.
+	blank bool
 	// covered is the index of the newest snapshot.
 	covered atomic.Uint64
 }
@@ -66,6 +68,7 @@ func (s *store) openFiles(c copyRecord, onlyToCheck bool) (f *files, err error) 
 	} else if count < f.counter.count.Load() {
 		return nil, s.incomplete(fmt.Errorf("%s is older than the rest", path))
 	}
+	f.blank = count < 2
 	if f.FileSnapshotStore, err = raft.NewFileSnapshotStore(f.dir, 1, io.Discard); err != nil {
 		return nil, err
 	}
@@ -86,6 +89,9 @@ func (s *store) checkFiles(c copyRecord) error {
 		return err
 	}
 	defer f.Close()
+	if f.blank {
+		return nil
+	}
 	first, firstErr := f.FirstIndex()
 	newest, err := f.newest()
 	if err := errors.Join(firstErr, err); err != nil {

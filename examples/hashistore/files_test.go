@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storekit"
@@ -172,6 +173,16 @@ func TestOnlyALearnersCopyIsGivenUpIfItLacksItsLog(t *testing.T) {
 		require.Equal(t, learns, d.loadCopies() == nil)
 		require.Equal(t, learns, len(d.broken) == 1)
 	}
+}
+
+func TestALogThatACrashLeftWithoutBucketsIsEmpty(t *testing.T) {
+	d := newFolder(t, nil)
+	path := d.find("log")[0]
+	require.NoError(t, os.Remove(path))
+	db, err := bbolt.Open(path, 0o600, nil)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(db.Close(), d.checkFiles(d.copy)))
+	require.Empty(t, d.terms())
 }
 
 func TestACopyWhoseLogCouldNotBeMadeStopsNoStart(t *testing.T) {
