@@ -166,7 +166,12 @@ func (f *folder) note(resolved region.Timestamp) error {
 	if _, err := os.Stat(f.drafts(f.files)); err != nil {
 		return err
 	}
-	if err := makeDurably(dir); err != nil {
+	// The parents are not made again, since they may have been a mount.
+	if err := os.Mkdir(dir, 0o777); err == nil {
+		if err := syncDir(f.dir); err != nil {
+			return err
+		}
+	} else if !errors.Is(err, os.ErrExist) {
 		return err
 	}
 	earlier, err := os.ReadDir(dir)
