@@ -30,7 +30,7 @@ type readable interface {
 	fmt.Stringer
 	// left is how far it went when Open or the last write returned.
 	left() holding
-	// holds reads how far it goes now, and disturbs no sink. It need not look for what is 0 in wanted.
+	// holds reads how far it goes now, and disturbs no sink. It need not look for markers if it has none that wanted could need.
 	holds(ctx context.Context, wanted holding) (holding, error)
 }
 

@@ -49,6 +49,8 @@ type kafka struct {
 	marked region.Timestamp
 	// gutted says that the topic has lost records from before the last Sync.
 	gutted bool
+	// ousted says that another producer has fenced the last.
+	ousted bool
 }
 
 func (k *kafka) ForPart(index int) (Destination, bool) {
@@ -132,10 +134,23 @@ func (k *kafka) connect(ctx context.Context) (err error) {
 	if err := k.owns(); err != nil {
 		return backoff.Permanent(err)
 	}
-	if err = k.checkEnds(ctx); err != nil {
+	if err = k.checkEnds(ctx); err == nil {
+		err = backoff.Permanent(k.checkOuster(ctx))
+	}
+	if err != nil {
 		k.Close()
 	}
 	return err
+}
+
+// checkOuster reads the topic again if another has fenced the run, once that can add no more. It may be of another subscription or cluster.
+func (k *kafka) checkOuster(ctx context.Context) error {
+	if !k.ousted {
+		return nil
+	}
+	k.ousted = false
+	again := k.topic
+	return again.Check(ctx, k.source)
 }
 
 func (k *kafka) Write(ctx context.Context, changes []region.Change) error {
@@ -264,13 +279,7 @@ func (k *kafka) commit(ctx context.Context, records []kgo.Record) error {
 	if err != nil {
 		k.Close()
 	}
-	if isAny(err, fenced) {
-		// Another subscription of this name, or another cluster, may have begun together with this one.
-		again := k.topic
-		if err := again.Check(ctx, k.source); err != nil {
-			return backoff.Permanent(err)
-		}
-	}
+	k.ousted = k.ousted || isAny(err, fenced)
 	return err
 }
 

@@ -67,6 +67,8 @@ type Sink struct {
 	waitingSince               [region.MaxSubscriptionParts]atomic.Pointer[time.Time]
 	// feeds counts those that are open, each of which renews the subscription.
 	feeds atomic.Int32
+	// idleAt is the subscription's count of takeovers when keepAlive last found it out of use.
+	idleAt atomic.Pointer[uint64]
 }
 
 // Stats are a sink's figures since it started.
@@ -179,8 +181,9 @@ func (s *Sink) keepAlive(ctx context.Context, saved client.NamedSubscription) {
 			continue
 		}
 		now, err := s.Client.Subscription(ctx, s.Name)
-		// Workers that share its parts renew it too.
-		if err == nil && len(now.Workers) == 0 {
+		// Whoever uses it renews it. A renewal from here would make a subscriber that has died seem to be there still.
+		if err == nil && !now.InUse {
+			s.idleAt.Store(&now.Takeovers)
 			renewal := saved.Renewal(0, 0)
 			ttl, renewal.TTL = now.TTL, now.TTL
 			_, err = s.Client.RenewSubscription(ctx, renewal)

@@ -123,7 +123,7 @@ func (s *Sink) awaitTurn(ctx context.Context) error {
 	}
 	return outlast(ctx, s.Logger, func() error {
 		now, err := s.Client.Subscription(ctx, s.Name)
-		if err != nil || !now.InUse {
+		if idleAt := s.idleAt.Load(); err != nil || !now.InUse || idleAt != nil && *idleAt == now.Takeovers {
 			return err
 		}
 		// Parts are never moved from under live workers.

@@ -110,17 +110,16 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	return cmp.Or(source.checkMarked("partitions of the topic "+t.name, keyed), source.checkCaughtUp("the topic "+t.name, t.ID(), keyed, used))
 }
 
+// checkStamps looks at each partition's last marker and all that follows it, since a group's parts write side by side.
 func (t *topic) checkStamps(left []traces) error {
 	for _, p := range left {
-		last := cmp.Or(p.marker, p.change)
-		if p.change != nil && p.change.Offset > last.Offset {
-			last = p.change
-		}
-		if last == nil {
-			continue
-		}
-		if err := t.source.checkStamp(t.String(), header(last, restoredHeader)); err != nil {
-			return err
+		for stamp, offset := range p.stamps {
+			if p.marker != nil && offset < p.marker.Offset {
+				continue
+			}
+			if err := t.source.checkStamp(t.String(), stamp); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -144,7 +143,7 @@ func (t *topic) readMarkers(left []traces) error {
 		if last == nil {
 			continue
 		}
-		t.marks[i] = p.resolved()
+		t.marks[i] = resolvedOf(p.marker)
 		switch written := header(last, sourceHeader); {
 		case t.source.mayFollow(written, t.marks[i]):
 			t.inherited, isNew = t.inherited || written != t.source.String(), false
@@ -160,52 +159,6 @@ func (t *topic) readMarkers(left []traces) error {
 		t.predecessors = slices.Sorted(maps.Keys(names))
 	}
 	return nil
-}
-
-func (t *topic) String() string { return "the topic " + t.name }
-
-func (t *topic) holds(ctx context.Context, wanted holding) (found holding, _ error) {
-	if wanted.Spread != 0 && wanted.Spread != uint64(t.keyed) {
-		return found, fmt.Errorf("another sink has spread the keys in %s over %d partitions, and not %d: start this one again", t, wanted.Spread, t.keyed)
-	}
-	brokers, err := t.newClient()
-	if err != nil {
-		return found, err
-	}
-	defer brokers.Close()
-	err = retry(ctx, t.logger, "Kafka", func() error {
-		keyed, err := t.describeKeyed(ctx, brokers)
-		if err != nil {
-			return err
-		}
-		ends, err := t.offsets(ctx, brokers, latest, keyed)
-		if found = t.holding(0, ends); err != nil || wanted.Through == 0 {
-			return err
-		}
-		left, err := t.readTraces(ctx, brokers, keyed)
-		found.Through = lowestMarker(left)
-		return cmp.Or(err, backoff.Permanent(t.checkStamps(left)))
-	})
-	return found, err
-}
-
-func (t *topic) holding(through region.Timestamp, ends map[int32]int64) holding {
-	h := holding{Through: through, Spread: uint64(t.keyed)}
-	for partition := range int32(t.keyed) {
-		h.Records += uint64(ends[partition])
-	}
-	return h
-}
-
-// lowestMarker passes over the partitions from which retention or compaction may have removed the last.
-func lowestMarker(left []traces) region.Timestamp {
-	lowest := untold
-	for _, p := range left {
-		if p.marker != nil || !p.cut {
-			lowest = min(lowest, p.resolved())
-		}
-	}
-	return lowest
 }
 
 // describe says that the topic is unknown only if no broker knows it, since one may lag.

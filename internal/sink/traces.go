@@ -25,6 +25,11 @@ type traces struct {
 	// cut says that retention or compaction has removed some of the partition's records.
 	cut bool
 
+	// committed is the timestamp of the last marker whose transaction is known to have committed, or 0.
+	committed region.Timestamp
+	// stamps has the last offset at which each was read on one of the subscription's records.
+	stamps map[string]int64
+
 	// markers are the subscription's that were read, and endings the transactions'.
 	markers []*kgo.Record
 	endings []ending
@@ -89,12 +94,12 @@ func (t *topic) offsets(ctx context.Context, brokers *kgo.Client, which int64, a
 	return found, err
 }
 
-// resolved returns the timestamp of the last marker, or 0.
-func (t *traces) resolved() region.Timestamp {
-	if t.marker == nil {
+// resolvedOf returns the timestamp of a marker, or 0 for nil.
+func resolvedOf(marker *kgo.Record) region.Timestamp {
+	if marker == nil {
 		return 0
 	}
-	resolved, _ := strconv.ParseUint(header(t.marker, resolvedHeader), 10, 64)
+	resolved, _ := strconv.ParseUint(header(marker, resolvedHeader), 10, 64)
 	return region.Timestamp(resolved)
 }
 
@@ -114,7 +119,7 @@ type partition struct {
 
 // search reads from the end, in ever longer stretches.
 func (p partition) search(ctx context.Context, start, end int64) (traces, error) {
-	found := traces{cut: start > 0, writers: map[string]writer{}}
+	found := traces{cut: start > 0, writers: map[string]writer{}, stamps: map[string]int64{}}
 	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
 	if _, _, err := p.fetch(ctx, end); err != nil {
 		return found, fmt.Errorf("reading the topic, to find the last marker: %w", err)
@@ -132,25 +137,36 @@ func (p partition) search(ctx context.Context, start, end int64) (traces, error)
 			// Compaction leaves the first offset as it is.
 			found.cut, at = found.cut || int64(len(records)) < next-at, next
 		}
-		for _, marker := range found.markers {
-			if !found.aborted(marker) && (found.marker == nil || marker.Offset > found.marker.Offset) {
-				found.marker = marker
-			}
-		}
-		found.markers = nil
+		found.judgeMarkers()
 	}
 	return found, nil
 }
 
-// aborted goes by the first ending of the record's producer after it.
-func (t *traces) aborted(record *kgo.Record) bool {
+func (t *traces) judgeMarkers() {
+	for _, marker := range t.markers {
+		end := t.endingOf(marker)
+		if end.aborts {
+			continue
+		}
+		if t.marker == nil || marker.Offset > t.marker.Offset {
+			t.marker = marker
+		}
+		if end.offset != math.MaxInt64 {
+			t.committed = max(t.committed, resolvedOf(marker))
+		}
+	}
+	t.markers = nil
+}
+
+// endingOf returns the first of the record's producer after it. If none was read, its offset is the highest.
+func (t *traces) endingOf(record *kgo.Record) ending {
 	first := ending{offset: math.MaxInt64}
 	for _, e := range t.endings {
 		if e.producer == record.ProducerID && e.offset > record.Offset && e.offset < first.offset {
 			first = e
 		}
 	}
-	return first.aborts
+	return first
 }
 
 func (t *traces) note(record *kgo.Record, subscription []byte) {
@@ -169,7 +185,11 @@ func (t *traces) note(record *kgo.Record, subscription []byte) {
 		}
 		name = header(record, subscriptionHeader)
 	}
-	if own := name == string(subscription); own && isMarker {
+	own := name == string(subscription)
+	if stamp := header(record, restoredHeader); own {
+		t.stamps[stamp] = max(t.stamps[stamp], record.Offset)
+	}
+	if own && isMarker {
 		t.markers = append(t.markers, record)
 	} else if own && (t.change == nil || record.Offset > t.change.Offset) {
 		t.change = record

@@ -11,3 +11,6 @@
 **Cost.** A reader that decoded `0x` must go by `source.hex`.
 
 **Test.** `TestDebeziumsEventsAddUpAndKeepText`.
+
+**What failed.** Two outside checks, written by models, expected an event for every delete, and so reported hundreds as missing. No event can satisfy both them and a reader that keeps totals.
+Their Debezium readers were changed to expect none for exactly the deletes whose key was absent by their own record, and to fail if one comes. Another model read the change to the larger one.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -105,4 +106,21 @@ func TestDebeziumsEventsAddUpAndKeepText(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"c||{}\n\t\u00a0|", "u|{}\n\t\u00a0|0xff|", "u|0xff|0xff|after", "u|0xff|0x00|before,after", "d|0x00||before"}, slices.Compact(got))
+}
+
+func TestASinkDoesNotWaitForOneThatWasKilled(t *testing.T) {
+	t.Parallel()
+	c, _, store := harness.StartFed(t, "", 1)
+	c.Quarry("subscription", "create", "out")
+	to := harness.ToWebhook(t, func(body []byte) int {
+		if len(body) == 0 {
+			return http.StatusBadRequest
+		}
+		return http.StatusOK
+	})
+	for range 2 {
+		running := c.StartSink(to)
+		to.AwaitMarkers(t, store.Put(nil, []byte("k")))
+		require.NoError(t, running.Cancel())
+	}
 }
