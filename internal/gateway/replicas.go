@@ -20,6 +20,9 @@ import (
 // forgetAfter is how long the others must go on without naming a replica before it is left alone.
 const forgetAfter = time.Minute
 
+// listPatience is how long a page of revocations may hold up the next announcement.
+const listPatience = time.Second
+
 // replicaID is how a client names a replica. It never gives an address, so a gateway dials only members.
 type replicaID struct{ cluster, member uint64 }
 
@@ -112,7 +115,14 @@ func (r *replicas) readRevocations(ctx context.Context, l *link, status *quarryv
 		r.revocations[status.GetClusterId()] = reader
 	}
 	r.mu.Unlock()
-	if !reader.Lacks(status.GetLastRevocation()) {
+	// The link takes one round trip however far away the replica is, but its read needs a majority.
+	unread := reader.CatchUp(status.GetLastRevocation(), func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, listPatience)
+		defer cancel()
+		page := new(quarryv1.ListRevocationsResponse)
+		return page, l.conn.Ask(ctx, wire.OpRevocations, request, page)
+	})
+	if unread == nil {
 		return nil
 	}
 	if err := recall.From(ctx, l.conn.Target.Address, status.GetClusterId(), reader); err != nil {

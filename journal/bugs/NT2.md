@@ -6,8 +6,8 @@
 
 **Cause.** Only a shut gate asked single replicas. After that the list came by an ordinary read.
 
-**Fix.** A client whose ordinary read has no answer in a second asks each replica by itself. A gateway always does.
+**Fix.** A client whose ordinary read has no answer in a second asks each replica by itself. So does a gateway.
 
 **Test.** `TestAServerThatMissedARevocationLearnsItFromOneReplicaOfThree`.
 
-**Cost.** A handshake for each gateway and revocation, and for each client that lacks one in an outage.
+**Cost.** A handshake for each gateway or client that lacks one in an outage.
