@@ -182,7 +182,7 @@ type SubscribeRequest struct {
 	// What Lag calls this subscriber. At most 256 bytes.
 	Label string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
 	// The cluster that gave after, so save the two together. Any other refuses with FAILED_PRECONDITION. With 0, an after that is
-	// past ListFeedServers' ambiguous_after is OUT_OF_RANGE, unless all the contents are asked for.
+	// past ListFeedServers' ambiguous_after is INVALID_ARGUMENT, unless all the contents are asked for.
 	ClusterId       uint64 `protobuf:"varint,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Peer            bool   `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
 	TakesCreditBack bool   `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`

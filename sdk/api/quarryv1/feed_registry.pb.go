@@ -782,7 +782,7 @@ type ListFeedServersResponse struct {
 	// Servers that dropped off the list without stopping cleanly, until they return or are dismissed.
 	Missing []*FeedServer `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
 	// If not 0, the cluster was restored at this timestamp, without some store. The lost cluster may have handed out later ones
-	// too, so whoever goes on from such a one must name the cluster that gave it.
+	// too, so whoever goes on from such a one must name the cluster that gave it. It is 2^64-1 until a restored cluster has opened.
 	AmbiguousAfter uint64 `protobuf:"varint,5,opt,name=ambiguous_after,json=ambiguousAfter,proto3" json:"ambiguous_after,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

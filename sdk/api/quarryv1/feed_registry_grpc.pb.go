@@ -50,9 +50,9 @@ type FeedRegistryServiceClient interface {
 	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers one.
 	//
 	// A subscriber first lists the subscription, and calls this with the name, if_takeovers and a random resume_token. It subscribes
-	// to the range in the answer, after its checkpoint, with contents if it says with_contents. It gives the same number as
-	// fencing_token in each save, and contents_consumed with each resolved timestamp. It sets release in the last, with
-	// history_expired and expired_after if the feed ended with OUT_OF_RANGE.
+	// to the range in the answer, after its checkpoint, with the cluster_id from ClusterService.Status, and with contents if it says
+	// with_contents. It gives the same number as fencing_token in each save, and contents_consumed with each resolved timestamp.
+	// It sets release in the last, with history_expired and expired_after if the feed ended with OUT_OF_RANGE.
 	SaveSubscription(ctx context.Context, in *SaveSubscriptionRequest, opts ...grpc.CallOption) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
 	ListSubscriptions(ctx context.Context, in *ListSubscriptionsRequest, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
@@ -193,9 +193,9 @@ type FeedRegistryServiceServer interface {
 	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers one.
 	//
 	// A subscriber first lists the subscription, and calls this with the name, if_takeovers and a random resume_token. It subscribes
-	// to the range in the answer, after its checkpoint, with contents if it says with_contents. It gives the same number as
-	// fencing_token in each save, and contents_consumed with each resolved timestamp. It sets release in the last, with
-	// history_expired and expired_after if the feed ended with OUT_OF_RANGE.
+	// to the range in the answer, after its checkpoint, with the cluster_id from ClusterService.Status, and with contents if it says
+	// with_contents. It gives the same number as fencing_token in each save, and contents_consumed with each resolved timestamp.
+	// It sets release in the last, with history_expired and expired_after if the feed ended with OUT_OF_RANGE.
 	SaveSubscription(context.Context, *SaveSubscriptionRequest) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
 	ListSubscriptions(context.Context, *ListSubscriptionsRequest) (*ListSubscriptionsResponse, error)
