@@ -172,6 +172,10 @@ func TestOnlyALearnersCopyIsGivenUpIfItLacksItsLog(t *testing.T) {
 		require.NoError(t, os.RemoveAll(d.folderOf(d.copy)))
 		require.Equal(t, learns, d.loadCopies() == nil)
 		require.Equal(t, learns, len(d.broken) == 1)
+
+		d.counterOf(d.copy).count.Store(9)
+		require.NoError(t, d.SaveRecord(storekit.FolderRecord, []byte(`{"Store":1}`)))
+		require.ErrorIs(t, d.loadCopies(), errIncomplete, "it has had a log, and the record that calls it a learner may be old")
 	}
 }
 

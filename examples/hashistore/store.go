@@ -60,7 +60,7 @@ type store struct {
 	clients  sync.Map // store ID to *http.Client
 	counters sync.Map // a copy's folder to *counter
 
-	// broken are the regions of which the store is a learner, and lacks a file. Open drops those copies, and their leaders give them again.
+	// broken are the learners that an earlier release saved without a log, and then crashed. Open drops them, and their leaders give them again.
 	broken []uint64
 
 	// saving is held from a change of the copies until that is on disk, and mu only while they are looked at.
@@ -119,7 +119,7 @@ func (s *store) begin() error {
 	return err
 }
 
-// loadCopies fails unless the folder has every file of theirs, but for a learner's.
+// loadCopies fails unless the folder has every file of theirs, but for a learner's whose log the kit's record never knew.
 func (s *store) loadCopies() error {
 	folders, _ := os.ReadDir(filepath.Join(s.dir, copiesFolder))
 	saved, err := os.ReadFile(filepath.Join(s.dir, copiesRecord))
@@ -136,7 +136,8 @@ func (s *store) loadCopies() error {
 	}
 	for _, c := range s.copies {
 		err := s.checkFiles(c)
-		if errors.Is(err, errIncomplete) && slices.Contains(c.Region.Learners(), s.ID) {
+		unbegun := s.counterOf(c).count.Load() == 0 && slices.Contains(c.Region.Learners(), s.ID)
+		if errors.Is(err, errIncomplete) && unbegun {
 			s.broken = append(s.broken, c.Region.ID)
 		} else if err != nil {
 			return err
