@@ -6,8 +6,10 @@
 
 **Cause.** A merge waits for every copy ([raftstore](../placement/raftstore.md)).
 
-**Still open.** One fix was worked out, and not built. A follower would refuse the merge's entry until its own copy is frozen, and one that is late would get a snapshot instead.
+**Still open.** One fix was worked out, and later [built](../../experiments/stores/merge-with-a-majority.patch). A follower would refuse the merge's entry until its own copy is frozen, and one that is late would get a snapshot instead.
 It has two faults. With five peers, one that has applied the merge no longer votes in the right region, so a live majority can be unable either to freeze or to commit. And in a rolling upgrade, an old follower crashes on such an entry at every start.
+Built, it passed the case in 3 s, and 15 rounds in which one store stays dead among random orders. But it has a third fault, which the patch's own test shows: a merge's entry may come to nothing, and its right region thaw.
+A follower that is behind then refuses that entry until the log is cut past it, and a majority may need that follower. So it trades a merge that waits for a region that stops, and does not ship.
 The way that remains is to carry the right region's log in the entry, or a snapshot of it once that is cut.
 
 **Case.** `TestKC22_AMergeEndsWhileAPeerIsDown`, in test/known/stores.

@@ -1,6 +1,6 @@
 # SK8: `storetest` passes stores that break some of the kit's rules
 
-**Found by** planting eleven bugs in the [second store](../placement/second-store.md). The suite missed five. It now catches one of those, and four are open.
+**Found by** planting eleven bugs in the [second store](../placement/second-store.md). The suite missed five. It soon caught one of those. These tries at the other four failed:
 
 | The store | What was tried | Result |
 |---|---|---|
@@ -9,3 +9,14 @@
 | Confirms by `VerifyLeader` | Leaving a leader with only a learner | No order holds a peer as a learner: a step that has been delivered cannot be cancelled, and the kit promotes it |
 | Skips `Fits` | Nothing | The store must lose and regain its lead between the kit's stamp and its own append, and the suite has no hook there |
 | Skips `Inherit` | Nothing | Each store learns the same retention point by itself, so the gap shows only for a moment. This is the case in `test/known` |
+
+**Fixed** by testing each rule as it is stated, in place of the loss that breaking it can cause, and by new hooks in `Setting`. Each has a planted bug.
+
+| The store | The check | Planted bug |
+|---|---|---|
+| Elects by a mere majority after a restore | `recovery`: no read is served while one peer that has come back is cut off | `hashistore-elect-after-a-restore` |
+| Confirms by `VerifyLeader` | `answers`: during a read, the leader hears only messages that had arrived before | `hashistore-confirm-by-old-answers` |
+| Skips `Fits` | `proposal`: `Proposing` holds a write while the lead goes away and comes back | `hashistore-apply-in-any-term` |
+| Skips `Inherit` | `history`: a store with `LongHistory` gets a snapshot from peers that have discarded | `hashistore-inherit-nothing` |
+
+A confirmation that counts learners, and is otherwise sound, still passes.

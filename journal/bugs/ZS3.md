@@ -12,4 +12,14 @@
 
 **Test.** `TestAPeerThatMissedASplitHidesNoLoss` follows the advice to its end.
 
-**Still open.** While the left piece has no leader, the store gets no other piece. Its old copy may yet be sent the log up to the split, so it can neither be cut nor share its keys. The case in test/known/stores shows that.
+**Fix of the catching up.** While the left piece had no leader, the store got no other piece: its old copy might yet be sent the log up to the split, so it could neither be cut nor share its keys.
+Now a copy that has had no leader for 5 s cedes its last keys to a later region's snapshot, which has all that its log could still write there. It keeps its log, its vote and its other keys, and is whole again once it has applied the split. It cedes nothing that a merge may need.
+A build that ceded at once did so at least 87 times under random faults and orders, and lost nothing.
+
+Not chosen: ceding all keys from the snapshot's first on. If two peers of three did that and the third died, a later piece would have no data anywhere.
+
+**Cost.** A new field in a copy's record. A raftstore of v0.8.0 must not run on a folder that has it.
+
+**Tests.** `TestAPeerThatMissedASplitCatchesUpOnTheLivePiece`, `TestACopyThatHasCededKeysLeavesThemAloneAndIsWholeAfterItsSplits` and `TestNoCopyCedesKeysThatAMergeMayNeed`.
+
+**Still open** for a middle piece, if the store has also left a later one. The copy would need a hole, which a survey's answer cannot express. The case in test/known/stores now shows that.

@@ -1,0 +1,15 @@
+# JW4: a folder that lacked a log passed for a whole one
+
+**Found by** a model acting as tester, on the programs of 53a99d6f.
+
+**How it showed.** All three example stores started without one of their logs, gave 404 for confirmed keys, and let feeds resolve past them.
+
+**Cause.** A mark shows only that the newest save is there. Pebble replays whichever logs it finds, and makes a new database if its manifest's marker is gone. hashistore made a missing log anew.
+
+**Fix.** Both kits' rules ask for the check, and `storetest` takes away each file in turn. Each example refuses such a folder before it registers. The kits cannot do that themselves: see [libraries](../placement/what-libraries-leave-out.md). [NK1](NK1.md), [NK2](NK2.md), [NK3](NK3.md) and [NK6](NK6.md) followed.
+
+**Cost.** Each of Pebble's batches has two more small keys, and a start reads its logs twice. A single-copy store's incomplete folder cannot be used for what it still has.
+
+**What is left.** node and raftstore name the kind of file, since nothing has recorded a missing log's number. They see a missing log only among those written since the upgrade.
+
+**Tests.** The subtest `files` of all three examples, with `hashistore-make-a-missing-log` and `node-9-skip-a-missing-log`; `TestACopyThatLacksAFileIsRefusedByItsName`.
