@@ -23,3 +23,8 @@
 `TestAReporterSendsNothingBehindASplitThatUsesUpItsCredit` sent one split twice, and now sends two of other keys, so that it still tests the credit.
 
 **Cost.** Nothing for heartbeats. Full messages of announcements that share keys go one round trip apart.
+
+## Long messages over gRPC
+
+A model acting as a tester showed the same loss of size within one message of over 512 reports, which the leader cuts into several entries. The leader now ends such a message before a report that has no size or no counter, if an earlier slice has a full report of its region, and asks for the rest again. Remembering the turns across entries would have put them into snapshots.
+That costs such a message a round trip for each 250 reports at worst, and any other nothing. The test is `TestALongMessageEndsBeforeAReportThatCouldOvertakeAnother`.

@@ -32,3 +32,5 @@ It adds up to two reports of a store to each cordon: half a second among a few s
 `TestACordonTakesNoLateHeartbeatForANewOne` and `TestTheMarkPassesNoPositionFromWhichAReportIsUnanswered` show it.
 
 What stays is a leader that says what is not so, or a forged report ([LF1](LF1.md)). Whatever else the command could ask for would come from the same holder of the same certificate. And a peer can always fail just after the last look.
+
+A model acting as a tester then found that a store's position outlived its process, so a leader whose new one calls no `RunStore` held every cordon up. A new process now clears it: `TestAStoresNewProcessHasSaidNothingOfItsReports`.

@@ -10,12 +10,14 @@
 
 ## A store that left no trace
 
-After the restore nothing can show such a store, so version 9 keeps it from joining. If every store inherits expiry and none has a folder, and so a roll, a store that does not is refused, and told to set the flag. A backup that says that all inherit then stays true.
+After the restore nothing can show such a store, so version 9 keeps it from joining. If every store inherits expiry and any has no folder, and so no roll, a store that does not is refused, and told to set the flag. A backup that says that all inherit then stays true.
 
 | Option | Why not |
 |---|---|
 | Keep feeds only if some store brings a roll | Takes `--keep-feeds` from all stores without a kit, though most fleets never had such a store |
 | Refuse such a store wherever all others inherit | Shuts stores that use only the map out of every cluster of kits, whose rolls do tell |
 
-What is left is a backup that has no store at all, or one from before the upgrade. `--keep-feeds` is the operator's word on those, as docs/recovery.md says.
+At first one store with a roll lifted the refusal. A model acting as a tester had such a store join after the backup too, and be gone by the restore.
+
+What is left is a backup that has no store at all, one from before the upgrade, and a store that came and went in another restore of that backup while it was closed. `--keep-feeds` is the operator's word on those, as docs/recovery.md says.
 The test is `TestNoStoreThatInheritsNoExpiryJoinsWhereItWouldLeaveNoTrace`.

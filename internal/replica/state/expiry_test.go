@@ -80,6 +80,10 @@ func TestNoStoreThatInheritsNoExpiryJoinsWhereItWouldLeaveNoTrace(t *testing.T) 
 	l := newInheritingLog(t)
 	require.ErrorContains(t, register(l, 4, false, nil), "InheritsExpiry")
 	require.ErrorContains(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 3, Address: "s:1"}}), "InheritsExpiry")
-	require.NoError(t, register(l, 5, true, &quarryv1.Folder{Replicated: true}), "its roll will tell")
-	require.NoError(t, register(l, 4, false, nil))
+	require.NoError(t, register(l, 5, true, &quarryv1.Folder{Replicated: true}))
+	require.ErrorContains(t, register(l, 4, false, nil), "InheritsExpiry", "that roll may be gone by the restore")
+	for id := range uint64(3) {
+		require.NoError(t, l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: id + 1, GiveUpKeys: true}))
+	}
+	require.NoError(t, register(l, 4, false, nil), "whichever store is left will tell")
 }

@@ -84,3 +84,17 @@ func TestOrdersOfALostLifeKeepTheirNumbersToThemselves(t *testing.T) {
 		require.Equal(t, next.GetId(), ended[0].GetId())
 	}
 }
+
+func TestAStoresNewProcessHasSaidNothingOfItsReports(t *testing.T) {
+	l := newLog(t)
+	register := func(session uint64) {
+		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 4, Address: "s:1"}, Session: session}))
+	}
+	register(1)
+	require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 4, Session: 1, ReportsAfter: 2}))
+	l.reload()
+	require.EqualValues(t, 2, l.listed(4).GetReportsAfter())
+	l.serve(time.Minute)
+	register(2)
+	require.Zero(t, l.listed(4).GetReportsAfter())
+}

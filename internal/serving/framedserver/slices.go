@@ -44,11 +44,22 @@ func (r *Reports) Slices(inParts bool) []Reports {
 	_ = batch.Decode(r.Payload) // It has been screened.
 
 	c := cutter{merger: &merger{Replier: r.To}}
+	earlier := newEarlierReports(batch.Reports)
 	for start, end := 0, 1; start < len(batch.Reports); start, end = end, end+1 {
 		for end < len(batch.Reports) && batch.Joined[end] {
 			end++
 		}
-		if pieces := batch.Reports[start:end]; inParts && isLong(pieces) {
+		pieces := batch.Reports[start:end]
+		long := inParts && isLong(pieces)
+		if long {
+			c.cut()
+		}
+		if earlier.mayBeOvertaken(pieces, len(c.slices)) {
+			c.merger.askAgain(start, len(batch.Reports))
+			break
+		}
+		earlier.note(pieces, len(c.slices))
+		if long {
 			c.addInParts(pieces)
 		} else {
 			c.add(pieces)
@@ -65,6 +76,34 @@ func isLong(pieces []region.Report) bool {
 		keyBytes += len(pieces[i].Range.Start) + len(pieces[i].Range.End)
 	}
 	return len(pieces) > wire.WholeBatchReports || len(pieces) > 1 && keyBytes > wire.WholeBatchBytes
+}
+
+// earlierReports has the first slice with a full report of each region. One of those may be asked for again, and the state keeps
+// a later report behind it only within an entry. It is nil if no report needs that: one with a size and a counter stands for itself.
+type earlierReports map[uint64]int
+
+func needsItsTurn(r region.Report) bool { return r.Unmeasured || r.Counter == 0 }
+
+func newEarlierReports(reports []region.Report) earlierReports {
+	if !slices.ContainsFunc(reports, needsItsTurn) {
+		return nil
+	}
+	return earlierReports{}
+}
+
+func (e earlierReports) note(pieces []region.Report, slice int) {
+	for i := 0; e != nil && i < len(pieces); i++ {
+		if _, found := e[pieces[i].ID]; !found && !pieces[i].Short {
+			e[pieces[i].ID] = slice
+		}
+	}
+}
+
+func (e earlierReports) mayBeOvertaken(pieces []region.Report, slice int) bool {
+	return e != nil && slices.ContainsFunc(pieces, func(r region.Report) bool {
+		first, found := e[r.ID]
+		return found && first < slice && needsItsTurn(r)
+	})
 }
 
 // cutter makes a batch's slices.
@@ -128,6 +167,15 @@ type merger struct {
 	// answers holds each slice's exceptions, encoded with their indexes in the whole batch.
 	answers []sliceAnswer
 	bytes   int
+}
+
+// askAgain answers some reports that go into no slice.
+func (m *merger) askAgain(start, end int) {
+	var encoded []byte
+	for i := start; i < end; i++ {
+		encoded = wire.AppendException(encoded, &wire.Exception{Index: i, Verdict: region.SendInFull})
+	}
+	m.answers, m.bytes = append(m.answers, sliceAnswer{first: start, exceptions: encoded}), m.bytes+len(encoded)
 }
 
 type sliceAnswer struct {

@@ -16,15 +16,16 @@ func (t *Table) InheritExpiry() bool {
 	return t.untoldUntil <= t.feeds.Retention && !slices.ContainsFunc(t.sorted, func(s *store) bool { return !s.inheritsExpiry && !s.removed })
 }
 
-// checkInheritsExpiry refuses a store that does not, where a backup would say that all do and no roll could say otherwise.
+// checkInheritsExpiry refuses a store that does not, where a backup would say that all do and some keep no roll that could say otherwise.
 // If that store were gone by a restore, nothing would show that its heirs lack history.
 func (t *Table) checkInheritsExpiry(at rules.Step, given *quarryv1.Store) error {
 	if at.Version < rules.Version9 || given.GetInheritsExpiry() || t.gate.closed {
 		return nil
 	}
-	present := func(s *store) bool { return !s.removed }
-	leavesATrace := func(s *store) bool { return present(s) && (!s.inheritsExpiry || s.keepsClaims || s.replicated) }
-	if !slices.ContainsFunc(t.sorted, present) || slices.ContainsFunc(t.sorted, leavesATrace) {
+	// Another store's roll is not enough, since that store too may be newer than the backup, and gone.
+	unrolled := func(s *store) bool { return !s.removed && !s.keepsClaims && !s.replicated }
+	untold := func(s *store) bool { return !s.removed && !s.inheritsExpiry }
+	if !slices.ContainsFunc(t.sorted, unrolled) || slices.ContainsFunc(t.sorted, untold) {
 		return nil
 	}
 	return refusal.Invalid.Because("every store so far registers with InheritsExpiry, and a restore relies on that: "+

@@ -83,7 +83,7 @@ func (t *Table) succeed(at rules.Step, s *store, request *quarryv1.RegisterStore
 	if at.Version >= rules.Version7 && request.GetFolder().GetForeign() && s.registration > at.Position {
 		s.registration += at.Position
 	}
-	s.takesOrders, s.witnessed = false, false
+	s.takesOrders, s.witnessed, s.reportsAfter = false, false, 0
 	t.bind(s)
 	t.announce(at, s)
 }
