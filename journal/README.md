@@ -44,6 +44,8 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [running-only](consensus/running-only.md) | Only a running process, or the operator, speaks for a disk |
+| [recovering-a-folder](consensus/recovering-a-folder.md) | When `recover` may call a folder the newest |
 | [restarting](consensus/restarting.md) | A replica's return under ten times the load |
 | [replication](consensus/replication.md) | The deterministic core around Raft, and how entries commit. *Partly superseded by [elections](consensus/elections.md)* |
 | [raft-messages](consensus/raft-messages.md) | Reads in one round trip, and fewer messages for each commit |
@@ -121,6 +123,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [what-libraries-leave-out](placement/what-libraries-leave-out.md) | What Raft libraries and engines leave to a store |
 | [placement-rules](placement/placement-rules.md) | Rules, cordons, the planners' lease, and repairs that take turns |
 | [tenant-borders](placement/tenant-borders.md) | One rule for every tenant's border, and listing sizes and quotas |
 | [unattended-planner](placement/unattended-planner.md) | Stores that keep crashing or fill with history, empty regions, and declined orders |
@@ -181,6 +184,9 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [table-proofs](subscriptions/table-proofs.md) | What a commit to PostgreSQL proves |
+| [sinks-prove-continuity](subscriptions/sinks-prove-continuity.md) | Every run of a sink proves that it continues its destination |
+| [conditions](subscriptions/conditions.md) | A subscriber's saves carry their conditions |
 | [http-consumers](subscriptions/http-consumers.md) | Named subscriptions over HTTP, and a feed server that acts for its caller |
 | [table-sink](subscriptions/table-sink.md) | A PostgreSQL table that is always the range at one timestamp |
 | [s3](subscriptions/s3.md) | Fencing a sink in S3, where a write can depend only on its own object |
@@ -194,6 +200,8 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [shares](operating/shares.md) | A share for each holder |
+| [revocation-gate](operating/revocation-gate.md) | One gate for revocations |
 | [operating](operating/operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
 | [health](operating/health.md) | One verdict for status, dashboard and metrics; renewing certificates |
 | [revocation](operating/revocation.md) | Which certificates a name stands for, and telling every server without polling |

@@ -20,9 +20,10 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Restores and recovery from a loss](#restores-and-recovery-from-a-loss) | 107 | [KC47](KC47.md), [ZR8](ZR8.md), [ZR14](ZR14.md) |
 | [Placement and the example stores](#placement-and-the-example-stores) | 94 | [KC22](KC22.md), [PL18](PL18.md), [PL23](PL23.md), [SK8](SK8.md), [XA2](XA2.md), [ZS3](ZS3.md) |
 | [Feeds](#feeds) | 103 | [FR3](FR3.md), [KC21](KC21.md), [KF5](KF5.md), [KF11](KF11.md), [KF16](KF16.md), [KF25-KF30](KF25-KF30.md), [KF28](KF28.md), [KF29](KF29.md), [KF31](KF31.md), [KF33](KF33.md), [OR1](OR1.md), [PL14](PL14.md), [TH1](TH1.md), [WF4](WF4.md), [ZN1](ZN1.md), [ZN3](ZN3.md) |
-| [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md), [LF2](LF2.md), [ZF2](ZF2.md) |
+| [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 110 | [At the limits](open-at-the-limits.md), [NF1-NF3](NF1-NF3.md), [JC1](JC1.md) |
 
 ## The map
 
@@ -77,7 +78,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KC31](KC31.md) **Open.** Timestamps stay ahead after most clocks jump
 - [YA5](YA5.md) **Open.** A current folder is refused after an abandoned upgrade
 - [YA9](YA9.md) **Open.** A second slow leader stayed for ten minutes
-- [KC5-KC6](KC5-KC6.md) **Exception.** A false vouch, or a majority of old disks, went undetected
+- [KC5-KC6](KC5-KC6.md) **Open.** A false vouch, or a majority of old disks, went undetected
 - [OT1](OT1.md) **Exception.** One slow clock of three set timestamps back by each outage
 - [QU3](QU3.md) **Exception.** An empty process at an old address completed an old membership
 - [QU6](QU6.md) **Exception.** A repeated `init` founded a second cluster
@@ -99,7 +100,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [CZ1](CZ1.md) Replicas that were given one member file wrote over each other
 - [CZ2](CZ2.md) A joining replica of an earlier release got no vote from an upgraded leader
 - [CZ4](CZ4.md) The upgrade's steps left out that v0.6.0 refuses the new `meta.toml`
-- [KC18](KC18.md) A sound majority serves nothing until it is vouched for
+- [KC18](KC18.md) **Open.** A sound majority serves nothing until it is vouched for
 - [KC29](KC29.md) A leader that lost 1% of its packets stayed amid jitter
 - [MB1](MB1.md) A copy from when there was one voter served by itself
 - [MB2](MB2.md) A half-refilled folder counted as a sound disk
@@ -266,7 +267,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [ZR14](ZR14.md) **Open.** A recovery on a slow clock doubles the IDs
 - [BR7](BR7.md) **Exception.** `recover` took a log that was cut short or gone for a whole one
 - [RT1](RT1.md) **Exception.** Numbers that only a lost store saw are handed out again
-- [RT2](RT2.md) **Exception.** A feed resumed over a gap
+- [RT2](RT2.md) A feed resumed over a gap
 - [RT3](RT3.md) **Exception.** An old folder lost writes in a restore
 - [RT4](RT4.md) **Exception.** A second restore lost writes
 - [RT5](RT5.md) **Exception.** The old cluster and the new both confirmed writes
@@ -484,7 +485,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [WF4](WF4.md) **Open.** Hung regions that each have a subscriber hold up a healthy one
 - [ZN1](ZN1.md) **Open.** Wide feeds stand still while a zone is frozen
 - [ZN3](ZN3.md) **Open.** Feed servers run out of memory while a large map is loaded
-- [KF1-KC11](KF1-KC11.md) **Exception.** Feeds followed a store that wrongly had keys, if it alone was heard
+- [KF1-KC11](KF1-KC11.md) **Open.** Feeds followed a store that wrongly had keys, if it alone was heard
 - [AT1](AT1.md) Attaching waits for scans of the map that starved replicas ration
 - [CA1-CA3](CA1-CA3.md) A stalled or damaged region kept others from being attached
 - [CA2](CA2.md) Readers of a store that hung stopped readers of healthy ones
@@ -575,8 +576,8 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 ## Sinks and named subscriptions
 
 - [KF32](KF32.md) **Open.** A group's parts were slow to move under faults
-- [LF2](LF2.md) **Open.** Two lone sinks that start together can both end
-- [ZF2](ZF2.md) **Open.** A sink that its webhook did not admit ended the healthy one
+- [LF2](LF2.md) Two lone sinks that start together can both end
+- [ZF2](ZF2.md) A sink that its webhook did not admit ended the healthy one
 - [KF4](KF4.md) **Exception.** A change followed the marker that covered it
 - [SK3](SK3.md) **Exception.** A subscription made again was hidden behind the old one's markers
 - [CC1](CC1.md) A named subscriber never left a slow server during its contents
@@ -745,3 +746,116 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [TF8](TF8.md) The conformance suite passed a fenced node that fell back on its clock
 - [TS8](TS8.md) Two tests failed a sound product
 - [TestTrials](TestTrials.md) `TestTrials` failed now and then on a busy machine
+
+## Found in v0.8.0, and in its fixes
+
+- [JC1](JC1.md) One of five that restarts beside two dead voters waits for a vouch
+- [JC2](JC2.md) A start with `--trust-disk` left the folder's seal good for a copy
+- [JC4](JC4.md) Two old disks of five proved each other's seals
+- [JC5](JC5.md) A run without the memo left it good for the old folder
+- [JD2](JD2.md) Storekit kept writes that nobody waited for
+- [JF1](JF1.md) A stream that was left behind expired a healthy subscription
+- [JF2](JF2.md) Hosted streams never left a server that was cut off
+- [JF4](JF4.md) A stuck prefix starved the others
+- [JF5](JF5.md) The contents followed their own receipt
+- [JF8](JF8.md) An old receipt was taken for the checkpoint
+- [JK1](JK1.md) A peer that lacked some long values never caught up
+- [JK2](JK2.md) A returning founder exited, or skipped confirmed writes
+- [JK3](JK3.md) A frozen follower ended its leader
+- [JK4](JK4.md) A live majority elected nobody
+- [JK5](JK5.md) A returning founder erased the committed log of every peer
+- [JM3](JM3.md) A split overtook its own merge
+- [JO1](JO1.md) Following the manual from three voters to one lost acknowledged writes
+- [JO2](JO2.md) `recover` ignored a member file that it could not use
+- [JO4](JO4.md) After a restore, sizes passed the backup's figures off as current
+- [JO5-JU5-JU6](JO5-JU5-JU6.md) Planners that waited or exited wrongly, and a wrong cause
+- [JP1](JP1.md) A row policy made the sink skip deletes
+- [JR1](JR1.md) A consumer over HTTP was replaced by its own request
+- [JS1](JS1.md) Sqlitecopy knew only the span of a subscription's prefixes
+- [JS2](JS2.md) A topic that retention had emptied passed for a new one
+- [JS3](JS3.md) A frozen sink of an earlier subscription committed an old value last
+- [JS4](JS4.md) A change of format was noticed only by a folder, or a topic with records
+- [JS5](JS5.md) Another subscriber consumed a sink's subscription before its first checkpoint
+- [JS6](JS6.md) A change-over that failed as expired used up the parts' rewinding
+- [JS7](JS7.md) A subscription with a short TTL was dropped under a running sink
+- [JT1](JT1.md) One tenant took all of every feed server's memory
+- [JT2](JT2.md) One tenant took all the requests of an HTTP port
+- [JT3](JT3.md) A watch went on under other prefixes
+- [JT4](JT4.md) A renewed program asked by its new limits and was judged by its old
+- [JT5](JT5.md) `lag` named wider subscriptions to a tenant
+- [JT6](JT6.md) An administrator's takeover had no audit line
+- [JT7](JT7.md) A tenant's sink missed revocations
+- [JT8](JT8.md) A revoked feed server handed its refusal to its subscribers
+- [JT9](JT9.md) A restored folder obeyed a revoked administrator
+- [JT10](JT10.md) A replica that got no log asked nobody for revocations
+- [JT11](JT11.md) A tenant was not told of its overdue subscription
+- [JT12](JT12.md) 64 long prefixes could not consume over HTTP
+- [JT13](JT13.md) A slip in a URI gave more keys
+- [JT14](JT14.md) A feed server that started served revoked consumers
+- [JU1](JU1.md) An emptied table passed for exact
+- [JU3](JU3.md) The manual's steps to a new authority destroyed the old one
+- [JU4](JU4.md) Labels that were typed with a comma or spaces were misread
+- [JW1](JW1.md) A temporary file that the disk had dropped lost changes
+- [JW2](JW2.md) A leader whose disk hung kept its regions
+- [JW3](JW3.md) A full disk left hashistore unable to start
+- [JW4](JW4.md) A folder that lacked a log passed for a whole one
+- [JW5](JW5.md) Unfinished snapshots were never deleted
+- [JW6](JW6.md) A standby sink wrote to a folder that it had not checked
+- [JX1](JX1.md) Entries that conflicted with a snapshot survived it
+- [JX2](JX2.md) Through a transaction pooler the table lacked changes
+- [JX3](JX3.md) The S3 sink went on in a bucket that had gone back
+- [JX4-JX13](JX4-JX13.md) Debezium's events had deletes of absent rows, and hex for text
+- [JX5-JP2](JX5-JP2.md) The sink never left a silent PostgreSQL
+- [JX6](JX6.md) A merge took quadratic time
+- [JX7](JX7.md) A clean restart of MinIO ended the sink
+- [JX8-JP5](JX8-JP5.md) A quiet sink kept the database from being frozen
+- [JX9](JX9.md) A follower could not catch up on long values
+- [JX10-JP3](JX10-JP3.md) A backlog never passed a narrow link to S3
+- [JX11-JP4](JX11-JP4.md) A statement timeout stopped the table's sink for good
+- [JX12](JX12.md) A reload turned the sink's synchronous commits off
+- [JX14](JX14.md) The check of a bucket tried only conditions that must fail
+- [JX15](JX15.md) A key's form followed the compiler
+- [JX16-JX17-JX18](JX16-JX17-JX18.md) Backups and URLs differed from what Amazon and Kubernetes expect
+- [JX19](JX19.md) Compaction can remove every marker of a topic in Debezium's format
+- [KN2](KN2.md) The machine that a replica had left was believed
+- [KN3](KN3.md) Two old disks of four lost writes if a third voter was slow
+- [KN4](KN4.md) Copies of one folder each got markers for what the other had
+- [KN5](KN5.md) Programs of v0.7.0 undid a restore's guards
+- [KN6-late-store](KN6-late-store.md) A late store was let in beside an old replica that did not identify itself
+- [KN6-relay](KN6-relay.md) Greetings that a relay had held could revive an old membership
+- [KN10](KN10.md) Routers and subscribers believed a revoked server
+- [KN11](KN11.md) `certs revoke` said "Revoked" of a certificate that still worked
+- [KN12](KN12.md) A feed server's certificate acted, and was logged, as any administrator
+- [KN13](KN13.md) An idle subscription held history for ever on an upgraded cluster
+- [KN15](KN15.md) A replica that died after a commit left no audit line
+- [NF1-NF3](NF1-NF3.md) Open writes and long keys at a feed server's limits
+- [NK1](NK1.md) Hashistore served a folder whose logs were older than its mark
+- [NK2](NK2.md) A refused start destroyed the log that was put back
+- [NK3](NK3.md) The check for missing files refused a sound folder
+- [NK4](NK4.md) A leader withheld the log that its region needed
+- [NK6](NK6.md) Each refused start made an old log look newer
+- [NK7](NK7.md) The check of a log crashed on one without buckets
+- [NK8](NK8.md) A deposed leader lagged until the next snapshot
+- [NK9](NK9.md) An old record had a region's only copy dropped
+- [NO1](NO1.md) A group's first sink began each part at that part's own checkpoint
+- [NO2](NO2.md) A trial restore's sink made the live one drop changes
+- [NO3-NO6](NO3-NO6.md) Four slips of the operator's tools
+- [NR11-NR12](NR11-NR12.md) Half of the new voters missed a majority of the old
+- [NR13](NR13.md) A true vouch in mid-upgrade left the old release's seal good
+- [NR14](NR14.md) A run that never served left no trace outside its folder
+- [NR15-NR16](NR15-NR16.md) Vouches that were asked for in the wrong place, or twice
+- [NS1](NS1.md) A webhook's sink waited for good for one that was killed
+- [NS2](NS2.md) Other partitions made up for one that had lost its end
+- [NS3](NS3.md) A group's changes hid a trial's markers in a topic
+- [NT1](NT1.md) A revoked administrator founded a restored cluster through an empty replica
+- [NT2](NT2.md) Without a majority, a server did not learn a revocation that a replica knew
+- [NT3](NT3.md) A sink that had read the list still had a shut gate
+- [NT4](NT4.md) A tenant's process took a follower's outdated word on a revocation
+- [NT5](NT5.md) A tenant's denied calls were logged as begun, with no end
+- [NT6](NT6.md) One tenant took all of a feed server's descriptors through its HTTP port
+- [NT7](NT7.md) No tenant's sink ran
+- [NT8](NT8.md) One tenant shut out every other's consumers over HTTP
+- [NT9](NT9.md) A replica that waited to join asked nobody for revocations
+- [NT10](NT10.md) A distant gateway never learned of a revocation
+- [OU8-OU9](OU8-OU9.md) An ending sink aborted its successor's transaction, and one waits on too few brokers
+- [open-at-the-limits](open-at-the-limits.md) Open bugs at the limits of feeds, gateways and replicas
