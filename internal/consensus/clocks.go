@@ -29,7 +29,9 @@ func (n *Node) newPing() ping {
 }
 
 func (n *Node) hear(from uint64, p ping) {
-	elapsed := time.Since(n.opened)
+	now := time.Now()
+	elapsed := now.Sub(n.opened)
 	n.clock.HearKept(from, p.Kept, elapsed)
 	n.clock.Hear(from, p.Clock.UnixMilli(), elapsed)
+	n.clock.Compare(now.UnixMilli(), elapsed)
 }

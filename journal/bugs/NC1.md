@@ -13,3 +13,8 @@ What stays: if the fast machine leads, or the leader starts beside it alone, two
 **Test.** `TestAFollowerWhoseClocksRunFastDragsNoStampAlong`.
 
 **Cost.** None seen.
+
+## When the leader is the one that dies
+
+Another model acting as a tester showed it again, in 5 runs of 5, when a follower with a right clock took over. Only stamping noted that the clocks had agreed, and a follower stamps nothing unless it is asked for its status.
+Each reading that is heard now notes it, at no cost. `TestAFollowerThatComesToLeadIsNotDraggedByAFastClock` shows it.

@@ -113,12 +113,9 @@ func (c *Clock) Doubts() uint64 {
 	return c.doubts
 }
 
-// Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
-// clock, unless a majority of the voters' clocks have passed it, or a majority have yet to reach it.
-func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	mine, known := origin(own, elapsed), make([]time.Time, 0, 8)
+// bounds returns what a majority of the clocks has reached, and what a majority has not passed, if so many are known.
+func (c *Clock) bounds(mine time.Time) (reached, unpassed time.Time, ok bool) {
+	known := make([]time.Time, 0, 8)
 	for _, id := range c.voters {
 		if reading, heard := c.readings[id]; id == c.self {
 			known = append(known, mine)
@@ -126,9 +123,30 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 			known = append(known, reading)
 		}
 	}
-	if majority := len(c.voters)/2 + 1; len(known) >= majority {
-		slices.SortFunc(known, time.Time.Compare)
-		reached, unpassed := known[len(known)-majority], known[majority-1]
+	majority := len(c.voters)/2 + 1
+	if len(known) < majority {
+		return reached, unpassed, false
+	}
+	slices.SortFunc(known, time.Time.Compare)
+	return known[len(known)-majority], known[majority-1], true
+}
+
+// Compare follows each reading that is heard, so that a follower too learns that the clocks have agreed. It may lead when they no longer do.
+func (c *Clock) Compare(own int64, elapsed time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if reached, unpassed, ok := c.bounds(origin(own, elapsed)); ok && !c.agreed && unpassed.Sub(reached) <= Lateness {
+		c.last, c.agreed = later(c.last, reached), true
+	}
+}
+
+// Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
+// clock, unless a majority of the voters' clocks have passed it, or a majority have yet to reach it.
+func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mine := origin(own, elapsed)
+	if reached, unpassed, ok := c.bounds(mine); ok {
 		if c.last.After(unpassed.Add(Lateness)) {
 			c.last = unpassed
 		}
