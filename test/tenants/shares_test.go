@@ -28,7 +28,7 @@ func TestNoHolderTakesAllOfAnHTTPPortsRequests(t *testing.T) {
 	watchAll := func(config *tls.Config) (watches int) {
 		for ; ; watches++ {
 			watch, err := open(t, config, address, "/v1/watch", nil)
-			if err != nil && strings.Contains(err.Error(), "its share") {
+			if err != nil && strings.Contains(err.Error(), "in progress") {
 				return watches
 			} else if err != nil {
 				watches--
