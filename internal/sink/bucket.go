@@ -111,7 +111,11 @@ func (b *bucket) abort(ctx context.Context, of writerNote) error {
 	return b.dir.Join(of.File).Abort(ctx, of.Upload)
 }
 
+// saveWriter reads it first, since some servers meet any condition on an object that is gone.
 func (b *bucket) saveWriter(ctx context.Context) error {
+	if _, version, err := b.dir.Join(writerObject).Get(ctx); err != nil || version != b.version {
+		return cmp.Or(err, objects.ErrChanged)
+	}
 	b.own.Step++
 	content, _ := json.Marshal(b.own) // It has only numbers and text.
 	version, err := b.dir.Join(writerObject).Swap(ctx, b.version, content)
@@ -145,7 +149,7 @@ func (b *bucket) Write(ctx context.Context, changes []region.Change) (err error)
 	return err
 }
 
-// Sync ends by reading the ID, since some servers meet any condition on a writerObject that is gone.
+// Sync ends by reading the ID, since the bucket may have been emptied just before the write.
 func (b *bucket) Sync(ctx context.Context, resolved region.Timestamp) error {
 	for b.lines.Len() > 0 {
 		if err := b.publishLines(ctx); err != nil {

@@ -82,8 +82,7 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 			err = removeStaging(other)
 		}
 	}
-	f.marked = f.lastMarker(entries)
-	f.noted = f.marked
+	f.marked, f.noted = f.shownMarker(entries), f.lastMarker(entries)
 	_, errStamp := f.checkStamp() // Another's sink may have begun before this one had fenced it.
 	return cmp.Or(err, errStamp)
 }
@@ -94,21 +93,35 @@ func (f *folder) drafts(files int) string { return filepath.Join(f.staging, strc
 func (f *folder) String() string { return f.dir }
 func (f *folder) left() holding  { return holding{Through: f.noted} }
 
-func (f *folder) holds(context.Context, holding) (holding, error) {
+func (f *folder) holds(_ context.Context, wanted holding) (holding, error) {
 	entries, err := os.ReadDir(f.dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return holding{}, err
 	}
-	return holding{Through: f.lastMarker(entries)}, f.checkID()
+	found := holding{Through: f.lastMarker(entries)}
+	if found.lacks(wanted) {
+		found.Through = f.shownMarker(entries)
+	}
+	return found, f.checkID()
 }
 
 // lastMarker returns 0 if there is no trace of one. Older folders lack markedDir, or did not sync it.
-func (f *folder) lastMarker(entries []os.DirEntry) (noted region.Timestamp) {
+func (f *folder) lastMarker(entries []os.DirEntry) region.Timestamp {
+	last := f.filedMarker(entries)
 	notes, _ := os.ReadDir(filepath.Join(f.dir, markedDir))
 	for _, note := range notes {
 		number, _ := strconv.ParseUint(note.Name(), 10, 64)
-		noted = max(noted, region.Timestamp(number))
+		last = max(last, region.Timestamp(number))
 	}
+	return last
+}
+
+// shownMarker goes by the files while any marker is left. A copy that was made while a sink wrote can have a later note, and lack the files between.
+func (f *folder) shownMarker(entries []os.DirEntry) region.Timestamp {
+	return cmp.Or(f.filedMarker(entries), f.lastMarker(entries))
+}
+
+func (f *folder) filedMarker(entries []os.DirEntry) region.Timestamp {
 	var last Line
 	for _, entry := range slices.Backward(entries) {
 		if filepath.Ext(entry.Name()) == ".resolved" {
@@ -117,7 +130,7 @@ func (f *folder) lastMarker(entries []os.DirEntry) (noted region.Timestamp) {
 			break
 		}
 	}
-	return max(noted, last.Resolved)
+	return last.Resolved
 }
 
 func (f *folder) Marked() region.Timestamp { return f.marked }

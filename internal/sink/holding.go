@@ -31,6 +31,7 @@ type readable interface {
 	// left is how far it went when Open or the last write returned.
 	left() holding
 	// holds reads how far it goes now, and disturbs no sink. It need not look for markers if it has none that wanted could need.
+	// If it has less than is wanted, it claims only what it is sure of.
 	holds(ctx context.Context, wanted holding) (holding, error)
 }
 
@@ -75,20 +76,31 @@ func (s *Sink) checkHoldings(ctx context.Context, saved client.NamedSubscription
 }
 
 func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, wanted []holding) error {
-	lowest, wentBack := untold, false
-	for i := range wanted {
+	read := func(part int, wanted holding) (holding, error) {
 		to := s.To
 		if len(saved.Parts) > 0 {
-			to, _ = to.ForPart(i)
+			to, _ = to.ForPart(part)
 		}
-		found, err := to.(readable).holds(ctx, wanted[i])
+		return to.(readable).holds(ctx, wanted)
+	}
+	wentBack := false
+	for part := range wanted {
+		found, err := read(part, wanted[part])
 		if err != nil {
 			return err
 		}
-		lowest, wentBack = min(lowest, found.Through), wentBack || found.lacks(wanted[i])
+		wentBack = wentBack || found.lacks(wanted[part])
 	}
 	if !wentBack {
 		return nil
+	}
+	lowest := untold
+	for part := range wanted {
+		found, err := read(part, holding{Through: untold})
+		if err != nil {
+			return err
+		}
+		lowest = min(lowest, found.Through)
 	}
 	return fmt.Errorf("%s has lost changes that it had acknowledged, or is an older copy, so later markers would pass a gap: "+
 		"if a newer copy exists, give that as --to. Otherwise %s", s.To, fillGap(lowest))

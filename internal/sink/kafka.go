@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,8 +46,9 @@ type kafka struct {
 	// ends has the highest offset at which each partition has been seen to end.
 	ends map[int32]int64
 	// synced is ends as it was at the last Sync, and marked the run's last marker.
-	synced map[int32]int64
-	marked region.Timestamp
+	synced    map[int32]int64
+	marked    region.Timestamp
+	witnesses *witnesses
 	// gutted says that the topic has lost records from before the last Sync.
 	gutted bool
 	// ousted says that another producer has fenced the last.
@@ -83,6 +85,11 @@ func (k *kafka) Check(ctx context.Context, source Source) error {
 
 func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error) error {
 	k.owns, k.patience, k.ends, k.synced = owns, usualPatience, map[int32]int64{}, nil
+	if k.witnesses == nil {
+		k.witnesses = &witnesses{synced: map[int32]witness{}}
+		k.options = append(slices.Clip(k.options), kgo.WithHooks(k.witnesses))
+	}
+	k.witnesses.last = maps.Clone(k.witnesses.synced)
 	k.portion = portion{bytes: min(firstPortion, k.maxBytes), most: k.maxBytes, budget: usualPatience / 2}
 	return retry(ctx, k.logger, "Kafka", func() error { return k.connect(ctx) })
 }
@@ -105,6 +112,9 @@ func (k *kafka) checkEnds(ctx context.Context) error {
 	ends, err := k.offsets(ctx, k.producer.client, latest, keyed)
 	if err == nil {
 		err = k.noteLoss(checkOffsets(ends, k.ends))
+	}
+	if err == nil {
+		err = k.checkWitnesses(ctx, keyed)
 	}
 	if err == nil {
 		maps.Copy(k.ends, ends)
@@ -231,7 +241,7 @@ func (k *kafka) Sync(ctx context.Context, _ region.Timestamp) error {
 		return k.checkEnds(ctx)
 	})
 	if err == nil {
-		k.synced = maps.Clone(k.ends)
+		k.synced, k.witnesses.synced = maps.Clone(k.ends), maps.Clone(k.witnesses.last)
 	}
 	return err
 }
@@ -277,10 +287,15 @@ func (k *kafka) commit(ctx context.Context, records []kgo.Record) error {
 	}
 	err := k.noteLoss(k.producer.transact(ctx, records, k.ends))
 	if err != nil {
+		k.ousted = k.ousted || isAny(err, fenced)
 		k.Close()
+		return err
 	}
-	k.ousted = k.ousted || isAny(err, fenced)
-	return err
+	if err := retry(ctx, k.logger, "Kafka", func() error { return k.checkWitnesses(ctx, nil) }); err != nil {
+		return err
+	}
+	k.witnesses.note(records)
+	return nil
 }
 
 func (k *kafka) Close() {

@@ -125,4 +125,6 @@ func TestACompactedTopicThatHasLostItsMarkersSaysSo(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	_, err = b.openFor(sink.Source{ID: 2, Format: own.Format, After: 9}, owner)
 	require.ErrorContains(t, err, "compaction has removed its markers")
+	_, err = b.openFor(sink.Source{ID: 2, Format: own.Format, Destination: to.ID()}, owner)
+	require.NoError(t, err, "a successor that was let in earlier goes on")
 }

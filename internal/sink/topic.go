@@ -147,6 +147,8 @@ func (t *topic) readMarkers(left []traces) error {
 		switch written := header(last, sourceHeader); {
 		case t.source.mayFollow(written, t.marks[i]):
 			t.inherited, isNew = t.inherited || written != t.source.String(), false
+		case p.marker == nil && p.cut && t.source.hasKeysOf(written) && t.source.Destination == t.ID():
+			// Compaction has uncovered a record of the subscription that this one continues.
 		case p.marker == nil && p.cut && t.source.hasKeysOf(written):
 			return fmt.Errorf("the topic %s is for another subscription, and no longer shows where that left off, since compaction has removed its markers: %s", t.name, fillGap(0))
 		case written == unnamed:

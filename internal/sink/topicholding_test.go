@@ -72,3 +72,26 @@ func TestALivePartsChangesHideNoMarkerOfATrial(t *testing.T) {
 	_, err = open(0, 1)
 	require.ErrorContains(t, err, "last written by the restored cluster 2")
 }
+
+func TestARecordInTheRunsOwnPlaceShowsALoss(t *testing.T) {
+	for _, synced := range []bool{false, true} {
+		open := topicOfFour(t)
+		to, err := open(0)
+		require.NoError(t, err)
+		require.NoError(t, to.Write(t.Context(), []region.Change{{Key: []byte("k"), Timestamp: 1}}))
+		if synced {
+			require.NoError(t, to.Sync(t.Context(), 1))
+		}
+		to.Close()
+		require.NoError(t, to.Write(t.Context(), []region.Change{{Key: []byte("k"), Timestamp: 2}}), "nothing was lost")
+
+		// The topic is as long as the run has seen it, and has another record than the run wrote there.
+		replaced := map[bool]map[int32]witness{false: to.witnesses.last, true: to.witnesses.synced}[synced]
+		for partition, w := range replaced {
+			replaced[partition] = witness{w.offset, []byte("lost"), w.timestamp}
+		}
+		to.Close()
+		require.ErrorIs(t, to.Sync(t.Context(), 2), errLost)
+		require.Equal(t, synced, to.gutted)
+	}
+}

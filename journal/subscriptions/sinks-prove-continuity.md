@@ -14,8 +14,8 @@ Only PostgreSQL's sink noticed, because its timestamp is written before the chec
 | Destination | How far it goes | What shows a loss during a run |
 |---|---|---|
 | Folder | The name in `.marked` | Its working directory, which is renamed after each file |
-| Bucket | The timestamp in `.writer` | A step in `.writer`, and the ID |
-| Topic | Its last marker, which every partition must have, and the sum of its partitions' end offsets | The end offsets before each marker, and each transaction's first |
+| Bucket | The timestamp in `.writer` | `.writer`, read before each write of it, and the ID |
+| Topic | Its last marker, which every partition must have, and the sum of its partitions' end offsets | The end offsets before each marker, and the run's last records, read back after each new connection or leader |
 | Table | `resolved`, against the checkpoint itself, and [a total of its rows](table-proofs.md) | The same, in each commit |
 | Webhook | It cannot be asked | Nothing but its status |
 
@@ -36,9 +36,9 @@ These were weighed by argument. Only the last was built.
 ## What is not proved
 
 - A destination of v0.8.0 has no bookmark, and is believed the first time.
-- Readers delete files, so a copy that has the newest notes and lacks files passes.
-- A loss after a topic's last marker shows only in its offsets, and records that were written since can make those up: a group's other parts', or those of a marker that was cut short.
-  A running sink compares each partition by itself, and on a loss saves a bookmark which no topic meets. Kafka's leader epochs could show any truncation exactly, but a bookmark has no room for one a partition.
+- Readers delete files, so a copy that has the very newest note and lacks files passes. So does a part's path on MinIO that is emptied between the read and the write of its note.
+- To a new run, a loss after a topic's last marker shows only in its offsets, and records that were written since can make those up: a group's other parts', or those of a marker that was cut short.
+  A run that goes on reads its own records back, and on a loss saves a bookmark which no topic meets. Kafka's leader epochs could show any truncation exactly, but a bookmark has no room for one a partition.
 
 ## What failed
 
@@ -51,4 +51,4 @@ These were weighed by argument. Only the last was built.
 
 `go test -tags thirdparty ./test/thirdparty -run S3Rate -rate-dir DIR`: a million changes of 300 bytes, on four cores of a busy machine, v0.8.0 and this in turn.
 MinIO took 163,608 and 157,758 a second before, and 134,775 and 158,623 after. Three earlier runs of v0.8.0 gave 135,476 to 157,955, so the difference is within the noise.
-A folder has one more sync for each marker, and a topic two more requests. Neither was timed.
+A folder has one more sync for each marker, and a topic two more requests. Neither was timed, and the read before each write of `.writer` came later.
