@@ -89,6 +89,9 @@ func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error)
 		k.witnesses = &witnesses{synced: map[int32]witness{}}
 		k.options = append(slices.Clip(k.options), kgo.WithHooks(k.witnesses))
 	}
+	if k.gutted {
+		clear(k.witnesses.synced) // The bookmark now refuses the topic, and says what to do.
+	}
 	k.witnesses.last = maps.Clone(k.witnesses.synced)
 	k.portion = portion{bytes: min(firstPortion, k.maxBytes), most: k.maxBytes, budget: usualPatience / 2}
 	return retry(ctx, k.logger, "Kafka", func() error { return k.connect(ctx) })

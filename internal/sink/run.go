@@ -116,11 +116,11 @@ func (s *run) mayHaveMarked(marker, checkpoint region.Timestamp) bool {
 }
 
 func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubscription) error {
-	if err := s.open(ctx, saved); err != nil {
-		return err
+	err := s.open(ctx, saved)
+	if err == nil {
+		s.Logger.Info("sending changes", "subscription", s.Name, "part", s.part, "after", max(saved.Checkpoint, s.to.Marked()))
+		err = s.pass(ctx, waiting, &saved)
 	}
-	s.Logger.Info("sending changes", "subscription", s.Name, "part", s.part, "after", max(saved.Checkpoint, s.to.Marked()))
-	err := s.pass(ctx, waiting, &saved)
 	if errors.Is(err, errLost) {
 		// What was written since may hide the loss from the next run.
 		return cmp.Or(s.saveHolding(ctx, saved), err)

@@ -11,3 +11,5 @@
 **Cost.** Up to two fetches for each partition at such times.
 
 **Test.** `TestARecordInTheRunsOwnPlaceShowsALoss`.
+
+**What failed.** At first each new run found the same loss while it connected, and so never got to the refusal. The table of events caught that.
