@@ -55,6 +55,8 @@ type origin struct {
 	// keys reaches from the first key to the last, and ranges are those of its keys that are copied.
 	keys   region.Range
 	ranges []region.Range
+	// checkpoint is the subscription's, which trails its own copy.
+	checkpoint region.Timestamp
 }
 
 var errOtherKeys = errors.New("this is a copy of another range, or of other prefixes: use another file, or -reseed to replace it")
@@ -79,7 +81,10 @@ func (o origin) adoptRanges(ctx context.Context, tx *sql.Tx, resolved region.Tim
 	if resolved == 0 || copied != nil {
 		return nil
 	}
-	// A file of v0.8.0 has no record of them, so only its rows can show that they were others.
+	// A file of v0.8.0 has no record of them, so it must be this subscription's own, and have no other rows.
+	if o.checkpoint > resolved {
+		return errors.New("this file does not say which prefixes it has, and the subscription is newer: use another file, or -reseed to replace it")
+	}
 	for i := 1; i < len(o.ranges); i++ {
 		var stray bool
 		row := tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT * FROM data WHERE key >= ? AND key < ?)", o.ranges[i-1].End, o.ranges[i].Start)

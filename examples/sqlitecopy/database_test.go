@@ -114,6 +114,10 @@ func TestACopyGoesOnOnlyWithTheSamePrefixes(t *testing.T) {
 	require.NoError(t, err)
 	db.close()
 	require.ErrorIs(t, reopen("az", false), errOtherKeys)
+	remade := of("amnz")
+	remade.checkpoint = 2
+	_, err = openDatabase(t.Context(), path, remade, false)
+	require.ErrorContains(t, err, "the subscription is newer")
 	require.NoError(t, reopen("amz", false))
 	require.ErrorIs(t, reopen("amnz", false), errOtherKeys)
 }

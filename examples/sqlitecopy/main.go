@@ -80,7 +80,7 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	db, err := openDatabase(ctx, *path, origin{cluster.ClusterID(), retention.RestoredAt, restoredFrom, named.Range, named.Keys()}, *reseed)
+	db, err := openDatabase(ctx, *path, origin{cluster.ClusterID(), retention.RestoredAt, restoredFrom, named.Range, named.Keys(), named.Checkpoint}, *reseed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", *path, err)
 	}

@@ -8,7 +8,7 @@
 
 **Fix.** The file keeps every range. The program also checks that the subscription which it resumes is the one that it compared.
 
-**Left.** A file of v0.8.0 has no such record. It is refused if it has a row outside the prefixes, but nothing in it shows a prefix that was added just before the upgrade.
+**Left.** A file of v0.8.0 has no such record. It is refused if it has a row outside the prefixes, or [is older than the checkpoint](NU1-NU9.md). Nothing shows a prefix that was added just before the upgrade with an earlier `--after`.
 
 **Test.** `TestACopyGoesOnOnlyWithTheSamePrefixes`.
 

@@ -39,3 +39,7 @@ Both close only if B also waits for its report's acknowledgement before its firs
 Its price would fall on every sound cluster. An idle watch answers five times a second, so each resolved timestamp would be about 200 ms later, by arithmetic. And every feed would stand still whenever its server's watch fell behind, as in another range's takeover, which breaks P9.
 
 So the first stretch cannot be fixed outside the stores, and the second is a choice.
+
+**A model acting as a tester could not break this for the first stretch, and broke it in part for the second (NU10).** A promise can be stated after all: no write is passed that begins after its leader's report was acknowledged.
+And the stretch has no bound: a server that was cut off from the replicas and the heir resolved 62 s past the map's naming of that, which is when the test ended.
+Holding ticks that are some 10 s past the watch's last word would bound it, and delay nothing on a sound cluster. It would stop the feeds of a server that is cut off from the replicas, which go on today. **That is the next thing to try, and is not built.**

@@ -11,7 +11,7 @@
 
 ## Later: a bare timestamp is refused
 
-What was left needs a store that the restore did without, since any other shows the jump. So the replicas say when they were restored if one was given up or has not returned, or keys were made anew.
+What was left needs a store that the restore did without, since any other shows the jump. So the replicas say when they were restored if they opened without one, on an old folder, or with keys made anew. [A tester](NU1-NU9.md) broke the first form of this.
 A start that is later than that must then name its cluster, unless it asks for all the contents. The Go client, the feed servers and the creation of a subscription each refuse one. A receipt names no cluster, but its token shows whether it is from before the restore.
 
 | Option | Verdict |

@@ -15,6 +15,7 @@ import (
 	"quarry.example/quarry/internal/changefeed/room"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
@@ -152,7 +153,8 @@ func (s *Subscription) start(ctx context.Context, giveUp time.Time) error {
 	asked := s.options
 	var err error
 	if asked.Name != "" {
-		if err := s.awaitOrigin(&asked, giveUp); err != nil {
+		// After is about to move the checkpoint, so no earlier list will do.
+		if err := s.checkOrigin(&asked, wire.AmbiguityUnknown); err != nil {
 			return err
 		}
 		err = s.resumeNamed()
@@ -165,7 +167,7 @@ func (s *Subscription) start(ctx context.Context, giveUp time.Time) error {
 	if err != nil {
 		return s.explain(err)
 	}
-	return s.checkOrigin(&asked)
+	return s.checkOrigin(&asked, region.Timestamp(s.client.feedServers.ambiguousAfter.Load()))
 }
 
 // After returns the timestamp after which the feed started.

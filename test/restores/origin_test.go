@@ -1,9 +1,11 @@
 package restores
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -26,13 +28,34 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 	old.Quarry("subscription", "create", "out")
 	held, err := old.Client.ResumeSubscription(t.Context(), "out")
 	require.NoError(t, err)
+	old.Quarry("subscription", "create", "group", "--parts=1")
+	work, stop := context.WithCancel(t.Context())
+	defer stop()
+	parts := make(chan uint64, 1)
+	go func() {
+		_ = old.Client.Work(work, "group", "w", func(ctx context.Context, part *client.SubscriptionPart) error {
+			parts <- part.FencingToken
+			<-ctx.Done()
+			return nil
+		})
+	}()
+	partsToken := <-parts
 	backup, lost := backup(old), old.Client.ClusterID()
 	oldStore.Stop()
 	oldFeed.Kill()
 	old.Replicas[0].Kill()
 	c := harness.Restored(t, backup)
 	store := c.StartNode(1)
+	// This one's last list of feed servers is from before the opening.
+	early := c.NewClient(c.Endpoints()[0])
+	defer early.Close()
+	soon, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, _ = early.Subscribe(soon, client.SubscribeOptions{After: 1})
 	c.Quarry("survey", "--stores=1", "--yes")
+	require.ErrorIs(t, harness.ErrorOf(early.Subscribe(t.Context(), client.SubscribeOptions{Name: "group", After: c.Timestamp()})), client.ErrExpired)
+	// It comes too late to have raised the floors.
+	c.Registered(client.Store{ID: 2, Address: "127.0.0.1:1"})
 	store.Lead(storefeed.Handover{}, 2)
 	feed, err := c.StartFeed()
 	require.NoError(t, err)
@@ -49,6 +72,8 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 		_, err = c.Client.Subscribe(t.Context(), client.SubscribeOptions{Name: name, After: after, ClusterID: lost})
 		require.ErrorIs(t, err, client.ErrWrongCluster)
 	}
+	_, err = c.Client.RenewSubscription(t.Context(), client.NamedSubscription{Name: "group", FencingToken: partsToken, Checkpoint: after})
+	require.Error(t, err)
 	typed := fmt.Sprint("--after=", after)
 	watch, create := []string{"watch", typed, fmt.Sprint("--until=", last)}, []string{"subscription", "create", "again", typed}
 	for _, command := range [][]string{
@@ -66,7 +91,7 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 	require.NoError(t, err)
 	defer conn.Close()
 	feeds := quarryv1.NewFeedServiceClient(conn)
-	for cluster, want := range map[uint64]codes.Code{0: codes.OutOfRange, lost: codes.FailedPrecondition, c.Client.ClusterID(): codes.OK} {
+	for cluster, want := range map[uint64]codes.Code{0: codes.InvalidArgument, lost: codes.FailedPrecondition, c.Client.ClusterID(): codes.OK} {
 		request := &quarryv1.SubscribeRequest{After: uint64(after), ClusterId: cluster}
 		plain, err := feeds.Subscribe(t.Context(), request)
 		require.NoError(t, err)
@@ -80,4 +105,15 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 	require.Contains(t, c.Quarry(append(watch, own)...), "later")
 	c.Quarry(append(create, own)...)
 	require.Contains(t, c.Quarry(append(watch, "--contents")...), "missed")
+}
+
+func TestAStoreThatIsGivenUpAfterAWholeRestoreRefusesNoTimestamp(t *testing.T) {
+	t.Parallel()
+	c, store, _ := restoreASubscription(t, false)
+	c.Registered(client.Store{ID: 2, Address: "127.0.0.1:1"})
+	require.Eventually(t, func() bool {
+		return harness.ErrorOf(harness.Try(t, harness.Patience, c.Endpoints(), "store", "remove", "2", "--give-up-keys")) == nil
+	}, harness.Patience, 100*time.Millisecond)
+	after := store.Timestamp()
+	require.Contains(t, c.Quarry("watch", fmt.Sprint("--after=", after), fmt.Sprint("--until=", store.Put([]byte("wanted"), []byte("a")))), "wanted")
 }

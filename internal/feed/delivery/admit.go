@@ -88,7 +88,8 @@ func (s *Service) check(ctx context.Context, request *quarryv1.SubscribeRequest)
 	}
 	if fresh := request.GetContents() && len(request.GetContentsFrom()) == 0; request.GetClusterId() == 0 && !fresh {
 		if err := wire.CheckUnambiguous(after, region.Timestamp(s.source.View().Directory.GetAmbiguousAfter())); err != nil {
-			return err
+			// It may be a named subscription's checkpoint, whose subscriber would report an expiry and lose its history.
+			return refusal.Invalid.Because("%s", refusal.From(err).Cause)
 		}
 	}
 	if !s.source.Healthy() {

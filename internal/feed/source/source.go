@@ -222,10 +222,11 @@ func (s *Source) Refresh(ctx context.Context) error {
 	if v.Retention, _, err = s.Cluster.Retention(ctx); err != nil {
 		return err
 	}
-	if v.Directory, err = s.Cluster.FeedDirectory(ctx); err != nil {
+	// A closed cluster gives no timestamp, so the directory is an open one's.
+	if v.Now, err = s.Cluster.Timestamp(ctx); err != nil {
 		return err
 	}
-	if v.Now, err = s.Cluster.Timestamp(ctx); err != nil {
+	if v.Directory, err = s.Cluster.FeedDirectory(ctx); err != nil {
 		return err
 	}
 	s.Sightings.note(v.Now)

@@ -88,7 +88,7 @@ func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
 	defer m.mu.RUnlock()
 	directory := m.feeds.Directory()
 	if m.Version() >= Version9 {
-		directory.AmbiguousAfter = uint64(m.registry.AmbiguousAfter())
+		directory.AmbiguousAfter = uint64(m.feeds.AmbiguousAfter())
 	}
 	return directory
 }

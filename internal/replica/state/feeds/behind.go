@@ -3,7 +3,6 @@ package feeds
 import (
 	"time"
 
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
@@ -26,10 +25,4 @@ func (t *Table) NoteClocks(s rules.Step, doubted bool) {
 	case b.from != 0 && b.until == 0:
 		b.until = region.TimestampAt(time.UnixMilli(s.Now))
 	}
-}
-
-func (b *behind) save() []byte { return wire.AppendUints(nil, uint64(b.from), uint64(b.until)) }
-
-func (b *behind) load(d *wire.Decoder) {
-	b.from, b.until = region.Timestamp(d.Uint()), region.Timestamp(d.Uint())
 }

@@ -54,8 +54,8 @@ type Table struct {
 	missing map[string]*quarryv1.FeedServer
 	// Closed says whether the cluster has yet to open after a restore. It is set from version 6 on.
 	Closed func() bool
-	// AmbiguousAfter returns the timestamp after which a lost cluster may have handed out the same ones, or 0.
-	AmbiguousAfter func() region.Timestamp
+	// mayRepeat says that a lost cluster may have handed out timestamps past RestoredAt. It lasts through later restores.
+	mayRepeat bool
 }
 
 // New returns an empty table.

@@ -1,18 +1,57 @@
 package feeds
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
-// NoteRestore marks every subscription's token as the lost cluster's. So are the timestamps that were given with it.
+// AmbiguousAfter returns the timestamp after which a lost cluster may have handed out the same ones, or 0.
+func (t *Table) AmbiguousAfter() region.Timestamp {
+	switch {
+	case t.Closed():
+		return wire.AmbiguityUnknown
+	case t.mayRepeat:
+		return t.RestoredAt
+	default:
+		return 0
+	}
+}
+
+// NoteRestore follows NoteLoss. It marks every subscription's token as the lost cluster's, as are the timestamps that were given with it.
 func (t *Table) NoteRestore() {
 	for name, lease := range t.leases {
 		lease.flags |= leaseInherited
 		t.leases[name] = lease
 	}
+	if t.mayRepeat {
+		t.NoteMayRepeat()
+	}
+}
+
+// NoteMayRepeat says that the lost cluster may have handed out timestamps past the restore. The cluster must still be closed.
+// Workers must then join again, since a newcomer would not fence those of the lost cluster.
+func (t *Table) NoteMayRepeat() {
+	t.mayRepeat = true
+	for _, s := range t.subscriptions.Values() {
+		if lease := t.leases[s.GetName()]; t.isShared(s) {
+			lease.flags &^= leaseShared
+			t.leases[s.GetName()] = lease
+			t.subscriptions.Set(s.GetName(), withoutWorkers(s, uint64(t.RestoredAt)))
+		}
+	}
+}
+
+func withoutWorkers(s *quarryv1.Subscription, token uint64) *quarryv1.Subscription {
+	s = proto.CloneOf(s)
+	s.Workers, s.FencingToken = nil, token
+	for _, p := range s.GetParts() {
+		free(p)
+	}
+	return s
 }
 
 // checkOrigin refuses a checkpoint that the lost cluster may have given, and that would then pass over this one's changes.

@@ -17,8 +17,22 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 32, Save: t.shards.saveShards, Load: t.shards.loadShards},
 		{Number: 50, Save: t.saveMissingServers, Load: t.loadMissingServers},
 		{Number: 231, Since: rules.Version8, Save: t.holds.save, Load: t.holds.load},
-		{Number: 232, Since: rules.Version9, Save: t.behind.save, Load: t.behind.load},
+		{Number: 232, Since: rules.Version9, Save: t.saveDoubts, Load: t.loadDoubts},
 	}
+}
+
+// saveDoubts writes when timestamps may have been behind, and then a 1 if they may repeat.
+func (t *Table) saveDoubts() []byte {
+	buf := wire.AppendUints(nil, uint64(t.behind.from), uint64(t.behind.until))
+	if t.mayRepeat {
+		buf = wire.AppendUints(buf, 1)
+	}
+	return buf
+}
+
+func (t *Table) loadDoubts(d *wire.Decoder) {
+	t.behind = behind{region.Timestamp(d.Uint()), region.Timestamp(d.Uint())}
+	t.mayRepeat = d.More() && d.Uint() != 0
 }
 
 // CaptureLists returns a function that appends the feed servers and the subscriptions, as they are now.

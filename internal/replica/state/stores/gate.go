@@ -197,7 +197,7 @@ func (t *Table) NameStores(at rules.Step, request *quarryv1.NameStoresRequest) (
 		return nil, refusal.Invalid.Because("the cluster is open, so its stores are those that `quarry stores` lists")
 	case len(named) == 0 && t.isVouched():
 		t.noteUnrelated(at, request.GetUnrelated())
-		t.open()
+		t.open(at)
 		return &quarryv1.NameStoresResponse{}, nil
 	case len(named) == 0 || len(named) > maxStores || named[0] == 0:
 		return nil, refusal.Invalid.Because("name 1 to %d stores, by IDs above 0", maxStores)
@@ -267,7 +267,7 @@ func (t *Table) openIfHeard(at rules.Step) {
 			s.awaited = s.awaited || at.Version >= rules.Version7 && s.replicated && !t.isNamed(s.id)
 		}
 		named := t.gate.named
-		if t.open(); at.Version >= rules.Version7 {
+		if t.open(at); at.Version >= rules.Version7 {
 			t.gate.named = named
 		}
 	}
@@ -306,11 +306,12 @@ func (t *Table) Open(at rules.Step) error {
 			t.remove(at, s, true)
 		}
 	}
-	t.open()
+	t.open(at)
 	return nil
 }
 
-func (t *Table) open() {
+func (t *Table) open(at rules.Step) {
+	t.countWitnesses(at)
 	t.gate.closed, t.gate.named, t.gate.aheadStore = false, nil, 0
 	t.gate.whole, t.gate.acceptsOld = false, false
 	for _, s := range t.sorted {

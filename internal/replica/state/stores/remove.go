@@ -60,6 +60,9 @@ func (t *Table) CheckVacant(id uint64) error {
 
 func (t *Table) remove(at rules.Step, s *store, givenUp bool) {
 	t.noteUntold(at, s)
+	if s.awaited && !s.removed {
+		t.NoteLostWitness(at)
+	}
 	// One that is down may only be cut off, with regions to write to. The process of a drained one may run other stores.
 	t.release(s, t.isDown(s) || s.keepsClaims || s.replicated || t.gate.closed)
 	// A folder that has saved nothing here can go back to where it came from.

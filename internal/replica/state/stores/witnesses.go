@@ -3,16 +3,20 @@ package stores
 import (
 	"slices"
 
-	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
-// AmbiguousAfter returns when the cluster was restored, if it is open and does without a store of the lost one. Only that store
-// may have seen timestamps jump, so later ones may have been handed out twice. Otherwise, or if the operator gave the
-// floors, it returns 0.
-func (t *Table) AmbiguousAfter() region.Timestamp {
-	lost := func(s *store) bool { return s.awaited || s.givenUp }
-	if t.gate.restored && !t.gate.closed && !t.gate.vouched && (t.gate.granted || slices.ContainsFunc(t.sorted, lost)) {
-		return t.feeds.RestoredAt
+// NoteLostWitness says that a restore does without some of what the lost cluster's stores had. Only that may have shown a jump
+// of timestamps. It means nothing once the cluster is open, or if the operator has given the floors.
+func (t *Table) NoteLostWitness(at rules.Step) {
+	if at.Version >= rules.Version9 && t.gate.closed && !t.gate.vouched {
+		t.feeds.NoteMayRepeat()
 	}
-	return 0
+}
+
+// countWitnesses comes before the cluster opens. A store that returns later comes too late to raise the floors.
+func (t *Table) countWitnesses(at rules.Step) {
+	if t.gate.acceptsOld || slices.ContainsFunc(t.sorted, func(s *store) bool { return s.awaited && !s.removed }) {
+		t.NoteLostWitness(at)
+	}
 }

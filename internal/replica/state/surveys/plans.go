@@ -101,6 +101,7 @@ func (t *Table) Commit(at rules.Step, payload []byte) (err error) {
 		// A store that was given up may have resolved the last timestamp that was handed out.
 		plan.lostBefore = region.Timestamp(rules.Add(uint64(t.counters.LastTimestamp), 1))
 		t.counters.Pass(counters.Floors{Timestamp: plan.lostBefore})
+		t.stores.NoteLostWitness(at)
 	}
 	if err := t.stores.Open(at); err != nil {
 		return err

@@ -1,9 +1,14 @@
 package wire
 
 import (
+	"math"
+
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
+
+// AmbiguityUnknown stands for ambiguousAfter until a restored cluster has opened.
+const AmbiguityUnknown region.Timestamp = math.MaxUint64
 
 // CheckUnambiguous is for a timestamp to go on from, whose cluster was not named. ambiguousAfter is from the list of feed servers.
 func CheckUnambiguous(after, ambiguousAfter region.Timestamp) error {

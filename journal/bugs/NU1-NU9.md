@@ -1,0 +1,20 @@
+# NU1 to NU9: what the fixes of subscriptions had left
+
+**Found by** a model acting as a tester, which read those fixes and wrote a case for each with real processes.
+
+| ID | What happened | Cause | Outcome |
+|---|---|---|---|
+| NU1 | A bare timestamp was taken again once a late store had returned, and missed changes | [RT2](RT2.md)'s rule was worked out from the stores as they stood, and such a store comes too late to raise the floors | It is decided once, while the cluster is closed, and kept through later restores |
+| NU4 | Bare timestamps were refused after a whole restore, if any store was given up before or after it | The same | The same |
+| NU3 | A named consumer over gRPC was refused its own checkpoint, reported that as expiry, and lost its history | The steps for named subscribers left the cluster's ID out, and the refusal looked like expiry | They have it, and a feed server's refusal is `INVALID_ARGUMENT`. One that gives no ID is still refused, since a feed server does not know whose checkpoint it is |
+| NU5 | A worker over gRPC saved the lost cluster's timestamp | Only a lone subscriber's token counted as that cluster's | Such a restore fences every worker |
+| NU6 | By reading, a subscriber that waited for the opening could move the checkpoint to such a timestamp. Its case held | It went by a list of feed servers from the closed cluster | That list says that it does not know, and a named subscriber always asks the replicas |
+| NU9 | `sqlitecopy` missed an added prefix in a file of v0.8.0 | The file has no record of its prefixes | Such a file is refused if the subscription's checkpoint is past it, as that of one made again from now is |
+| NU2 | A feed's start, given while every store was down after a jump, misses changes after a whole restore | No store saw the jump, as in [RT1](RT1.md) | **Open.** That restore looks like any other whole one, so only refusing bare timestamps after all of them would do, which NU4's control forbids. One that names its cluster is refused |
+| NU7 | A subscription was created in the past with contents. Its subscriber saved nothing, gave their end as `After`, and got them again | That timestamp is also the first checkpoint: see [JF5](JF5.md) | **Open.** A program that gives the checkpoint as `After` sends the same, and would silently lack the contents. Repeats were preferred |
+
+NU8, a request that a frozen server handles late, held too. [JR1](JR1.md) says what is left of that.
+
+**Cost.** A named subscriber that gives a bare `After` makes two more calls at its start.
+
+**Tests.** `TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster`, `TestAStoreThatIsGivenUpAfterAWholeRestoreRefusesNoTimestamp` and `TestACopyGoesOnOnlyWithTheSamePrefixes`. NU2 and NU7 are in `test/known`.
