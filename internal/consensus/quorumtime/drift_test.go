@@ -27,3 +27,19 @@ func TestAFollowerWhoseClocksRunFastDragsNoStampAlong(t *testing.T) {
 		}
 	}
 }
+
+// The third voter dies after the clocks have agreed. To the leader, this is the same as a fast follower.
+func TestALeaderWhoseClocksRunSlowDoubtsEachStampThatIsBehind(t *testing.T) {
+	var leader Clock
+	leader.SetVoters(1, []uint64{1, 2, 3})
+	leader.Hear(3, epoch, 0)
+	leader.Stamp(epoch, 0)
+	leader.Forget(3)
+	for now := time.Duration(0); now < time.Minute; now += time.Second {
+		date, slow, before := epoch+now.Milliseconds(), now*92/100, leader.Doubts()
+		leader.Hear(2, date, slow)
+		behind := date-leader.Stamp(epoch+slow.Milliseconds(), slow) > Lateness.Milliseconds()
+		require.Equal(t, behind, leader.Doubts() > before, now)
+	}
+	require.Positive(t, leader.Doubts())
+}

@@ -105,7 +105,7 @@ func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	c.followed = stamp
 }
 
-// Doubts counts the stamps that may have been behind by more than Lateness. After a restart, a slow clock beside a right one
+// Doubts counts the stamps that may have been behind by more than Lateness. With a voter down, a slow clock beside a right one
 // cannot be told from a right one beside a fast one.
 func (c *Clock) Doubts() uint64 {
 	c.mu.Lock()
@@ -161,7 +161,7 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 		if !mine.After(reached.Add(Lateness)) {
 			c.last = later(c.last, mine)
 		}
-		if !c.agreed && unpassed.After(c.last.Add(Lateness)) {
+		if unpassed.After(c.last.Add(Lateness)) {
 			c.doubts++
 		}
 	}
