@@ -82,7 +82,8 @@ type NamedSubscription struct {
 	ContentsConsumed bool
 	// Destination is an odd number that stands for where its changes go. It is 0 until one is given, and becomes even once changes
 	// are consumed with none. Giving another to TakeOver, WorkFor or a part's save is ErrInvalid, as is consuming a part with none.
-	// Only a lone subscriber's save replaces it. Every part then goes back to the subscription's checkpoint.
+	// One that only came in an answer is not given by saving that. Only a lone subscriber's save replaces it.
+	// Every part then goes back to the subscription's checkpoint.
 	Destination uint64
 	// Format names how changes are written at the Destination. It is given with that, and kept by the same rules.
 	Format string
@@ -101,6 +102,8 @@ type NamedSubscription struct {
 	WorkersHeard time.Duration
 
 	contentsEnd region.Timestamp
+	// anothers is the Destination of an answer whose request did not give it.
+	anothers uint64
 }
 
 // Renewal returns what to give RenewSubscription to save a checkpoint, and change nothing else. Either argument may be 0.
@@ -118,6 +121,7 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 		Destination: s.GetDestination(), Held: time.Duration(s.GetHeldMillis()) * time.Millisecond, PreviousValues: s.GetPreviousValues(),
 		Format: s.GetFormat(), Takeovers: s.GetTakeovers(), InUse: s.GetInUse(), Bookmark: s.GetBookmark(), contentsEnd: region.Timestamp(s.GetContentsEnd()),
+		anothers: s.GetDestination(),
 	}
 	if len(s.GetRanges()) > 0 {
 		named.Ranges = wire.KeysOf(s)
@@ -170,6 +174,10 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	if err := c.tidy(ctx, &s, request.GetMustExist()); err != nil {
 		return NamedSubscription{}, err
 	}
+	if s.anothers != 0 && s.Destination == s.anothers {
+		// An answer that is saved as it came would pass for that destination's own subscriber.
+		s.Destination, s.Format, s.Bookmark = 0, "", nil
+	}
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents, Destination: s.Destination,
@@ -183,7 +191,11 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 		request.Subscription.Parts = append(request.Subscription.Parts, &quarryv1.SubscriptionPart{Range: wire.RangeToProto(p.Range)})
 	}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
-	return subscriptionFromProto(response.GetSubscription()), err
+	saved := subscriptionFromProto(response.GetSubscription())
+	if saved.Destination == s.Destination {
+		saved.anothers = 0
+	}
+	return saved, err
 }
 
 // Subscriptions returns every named subscription, in order of name.

@@ -1,7 +1,9 @@
 package feeds
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -112,5 +114,30 @@ func TestContentsDoNotFollowTheirConfirmedEnd(t *testing.T) {
 				require.Equal(t, start == "now", saved.Checkpoint > created.Checkpoint)
 			})
 		}
+	}
+}
+
+// A worker that finds its part at the first checkpoint may empty its copy.
+func TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents(t *testing.T) {
+	t.Parallel()
+	c, _, store := harness.StartFed(t, "", 1)
+	c.Quarry("subscription", "create", "copy", "--contents", "--split-at=m", fmt.Sprint("--after=", store.Put([]byte("v"), []byte("a"))))
+	for range 2 {
+		err := c.Client.Work(t.Context(), "copy", "w", func(ctx context.Context, part *client.SubscriptionPart) error {
+			if part.Index > 0 {
+				<-ctx.Done()
+				return nil
+			}
+			feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Name: "copy", Part: part})
+			if err != nil {
+				return err
+			}
+			defer feed.Close()
+			if changes, err := harness.ReadThrough(feed, feed.After()); err != nil || changes != 1 {
+				return errors.Join(fmt.Errorf("the contents had %d changes", changes), err)
+			}
+			return feed.Checkpoint(ctx)
+		})
+		require.NoError(t, err)
 	}
 }

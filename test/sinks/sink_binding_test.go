@@ -44,6 +44,23 @@ func TestASinkThatHasSavedNothingIsRefusedAfterAnotherSubscriber(t *testing.T) {
 	await(sentElsewhere)
 }
 
+func TestASubscriberThatSavesAnAnswerAsItCameDoesNotPassForTheSink(t *testing.T) {
+	t.Parallel()
+	c, _, store := harness.StartFed(t, "", 1)
+	c.Quarry("subscription", "create", "out")
+	to := harness.ToWebhook(t, takesAll)
+	c.StartSink(to)
+	to.AwaitMarkers(t, store.Put(nil, []byte("a")))
+	other, err := c.Client.ResumeSubscription(t.Context(), "out")
+	require.NoError(t, err)
+	other, err = c.Client.RenewSubscription(t.Context(), other)
+	require.NoError(t, err)
+	other.Checkpoint = store.Put(nil, []byte("b"))
+	require.NoError(t, harness.ErrorOf(c.Client.RenewSubscription(t.Context(), other)))
+	_, await := c.SinkLog(to.Flags...)
+	await(sentElsewhere)
+}
+
 func TestASubscriptionKeepsToOneFormat(t *testing.T) {
 	t.Parallel()
 	for _, parts := range []string{"--parts=0", "--split-at=m"} {
