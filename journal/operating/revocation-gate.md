@@ -32,3 +32,7 @@ replayed for the last moment before a crash. Without it, such a replica says onl
 
 A gate that opened on the word of a replica that was behind is corrected within a second on a replica, and by the next status elsewhere. Stores and feed servers still read the leader's list before they register,
 and the leader checks each consumer that a feed server acts for.
+
+## What is left
+
+A replica answers others from what it has applied, and not from what it has itself been told. So a server that starts, and reaches only a replica that gets no log, can miss a revocation which that replica enforces. A tester read this, and nobody has run it.
