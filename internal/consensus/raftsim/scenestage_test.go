@@ -67,6 +67,8 @@ type stage struct {
 	fewestVoters int
 	// committedTerms has the term of each entry that a leader has called committed, and senders the leader of each term.
 	committedTerms, senders map[uint64]uint64
+	// hasSplitAtACommit says that some voters may have missed the end of a change.
+	hasSplitAtACommit bool
 	// isCut, if set, loses a message at the moment that it is sent.
 	isCut func(core.Message) bool
 }
@@ -295,7 +297,9 @@ func (s *stage) changeMachine(c *scene, i int, r *replica) {
 			r.memory = memory{}
 		}
 		old.left = false // That memory is used or lost.
-		if r.runsLastRelease = old.runsLastRelease; r.runsLastRelease {
+		// That release takes any three whole disks of four for enough, even just after a change. The servers refuse it once the cluster version has risen.
+		r.runsLastRelease = old.runsLastRelease && !s.hasSplitAtACommit
+		if r.runsLastRelease {
 			s.lastReleaseCopies++
 		}
 	}
@@ -357,6 +361,7 @@ func (s *stage) splitAtCommit(leader *process, withLeader [mostMachines]bool) {
 	if s.isCut = nil; !split {
 		return
 	}
+	s.hasSplitAtACommit = true
 	s.noteMembers(leader.core.Membership())
 	for i, from := range s.replicas {
 		s.holders[i] = !withLeader[i]
