@@ -54,3 +54,6 @@ It does not ship, since I judged what it brings to be worse than what it ends:
 Stopping a replica only once its file has lagged for some seconds would bound the loss, but not end it, and has the second of those costs.
 
 **What was narrowed.** `recover` [no longer calls](../consensus/recovering-a-folder.md) a crashed folder the newest. The file and the memo note a run [from its fence](NR14.md).
+
+**A second reader broke part of that argument,** on paper. The syncs can overlap if the second disk holds the latest entries themselves, and not only a position: in both histories the replica then takes W from there. That would cost the slower sync and not the sum, and keeps the cost of a second disk that fails.
+It also proposed that a replica whose member file cannot be written note that in its folder, so that a vouch for a copy from that time can be refused. Neither has been tried.

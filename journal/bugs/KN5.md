@@ -9,7 +9,7 @@
 An emptied replica of v0.7.0 that is left running at an old address still passes for stopped. It cannot be refilled unless a replica of its own cluster answers it, and the search looks for that one.
 
 **Tests.** `TestUpgradeOfOneReplicaIsRefusedBesideOlderOnesThanTheLastRelease/e305841f`, `TestUpgradeOfAStoppedClusterCanBeUndoneUntilTheLastReplica/e305841f` and `TestVersion9TakesBackAnEarlierWordOnALostPoint`.
-`TestUpgradeMustEndBeforeAStoreOpensARestore` was deleted, and `TestUpgradeMustEndBeforeARevocationOrALimitOnHolds` now stops every replica: both ran v0.7.0 beside this release.
+`TestUpgradeMustEndBeforeARevocationOrALimitOnHolds` ran v0.7.0 beside this release, and now stops every replica. `TestUpgradeMustEndBeforeAStoreOpensARestore` was deleted for the same reason, wrongly, and a second reader put it back.
 
 **Cost.** There is no rolling upgrade from v0.7.0. A feed that only a lost point kept expires, with an error.
 

@@ -34,3 +34,5 @@ It adds up to two reports of a store to each cordon: half a second among a few s
 What stays is a leader that says what is not so, or a forged report ([LF1](LF1.md)). Whatever else the command could ask for would come from the same holder of the same certificate. And a peer can always fail just after the last look.
 
 A model acting as a tester then found that a store's position outlived its process, so a leader whose new one calls no `RunStore` held every cordon up. A new process now clears it: `TestAStoresNewProcessHasSaidNothingOfItsReports`.
+
+It also showed that a store whose Reporter belongs to another Client than its `RunStore` claimed to have nothing on its way. Such a client now gives no position, so that store is taken as one of v0.8.0 is. **That much is still open,** with a case in `test/known`.

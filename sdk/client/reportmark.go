@@ -10,11 +10,14 @@ type reportMark struct {
 	given           map[*Reporter]uint64
 }
 
-// advance returns the position, which is at least 1.
+// advance returns the position, which is at least 1. It is 0 while the client has no Reporter, since another's may carry the reports.
 func (m *reportMark) advance(c *Client) uint64 {
 	if m.isAnswered() {
 		m.passed = m.awaited
 		m.awaitPresent(c)
+	}
+	if len(m.given) == 0 {
+		return 0
 	}
 	if m.isAnswered() {
 		m.passed = m.awaited

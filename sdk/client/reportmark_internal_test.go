@@ -9,9 +9,10 @@ import (
 func TestTheMarkPassesNoPositionFromWhichAReportIsUnanswered(t *testing.T) {
 	c, mark := settledClient(t, 1), new(reportMark)
 	c.writes.see(10)
-	require.EqualValues(t, 10, mark.advance(c))
+	require.Zero(t, mark.advance(c), "it cannot know")
 	c.NewReporter(ReporterConfig{})
 	r := c.NewReporter(ReporterConfig{})
+	require.EqualValues(t, 10, mark.advance(c))
 	// The second waits for the first, in the backlog.
 	for range 2 {
 		require.NoError(t, r.Announce(split(0, 8), 0))

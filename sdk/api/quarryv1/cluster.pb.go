@@ -1374,7 +1374,7 @@ func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
 
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Members that witnessed its last clean stop, and have crashed or will never run on their folders again.
+	// Members that witnessed its last clean stop on v0.8.0 or earlier, and have crashed or will never run on their folders again.
 	Crashed       []uint64 `protobuf:"varint,1,rep,packed,name=crashed,proto3" json:"crashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1922,7 +1922,7 @@ func (x *ListRevocationsResponse) GetMore() bool {
 
 type RecallRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// List those with a higher number.
+	// List those with a higher number. With a certificate, answer only if the revocation of this number has been applied.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// A certificate in PEM, followed by its issuers. Only its name's revocation is then listed. A tenant must give one.
 	Certificate   string `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
