@@ -11,3 +11,5 @@
 **Cost.** See the decision's rates.
 
 **Test.** `TestThirdPartyTableIsNotScannedForEachKey`, `TestThirdPartyTableTakesRowsThatExchangeUniqueValues`.
+
+**What failed.** The test first counted only the rows that scans had read, and passed on v0.8.0: those that a merge has just added are passed over uncounted.

@@ -50,5 +50,6 @@ These were weighed by argument. Only the last was built.
 ## Cost
 
 `go test -tags thirdparty ./test/thirdparty -run S3Rate -rate-dir DIR`: a million changes of 300 bytes, on four cores of a busy machine, v0.8.0 and this in turn.
-MinIO took 163,608 and 157,758 a second before, and 134,775 and 158,623 after. Three earlier runs of v0.8.0 gave 135,476 to 157,955, so the difference is within the noise.
-A folder has one more sync for each marker, and a topic two more requests. Neither was timed, and the read before each write of `.writer` came later.
+MinIO took 163,608 and 157,758 a second before, and 134,775 and 158,623 after. Three earlier runs of v0.8.0 gave 135,476 to 157,955.
+A folder has one more sync for each marker, and a topic two more requests. Neither was timed.
+Once `.writer` was read before each write too, one more pair gave 158,606 and 129,390, so S3 may be up to a fifth slower.

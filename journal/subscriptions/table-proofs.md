@@ -24,7 +24,7 @@ Rows that another program changes under a running sink are found at its next sta
 
 | Changes a second | v0.8.0 | With the proofs |
 |---|---|---|
-| The sink | 106,209; 121,009 | 72,554; 91,830 |
-| Plain `COPY` and merge in the same run | 97,388; 129,021 | 119,500; 123,390 |
+| The sink | 106,209; 121,009; 85,695 | 72,554; 91,830; 82,052 |
+| Plain `COPY` and merge in the same run | 97,388; 129,021; 108,894 | 119,500; 123,390; 93,181 |
 
-So they cost about a quarter of the rate. 200,000 keys reach a table that was vacuumed while empty in under 3 s, where they had not after a minute.
+So they cost about a fifth of the rate. 200,000 keys reach a table that was vacuumed while empty in under 3 s, where they had not after a minute.
