@@ -238,6 +238,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [record-v9](checking/record-v9.md) | The outside checker, on the first fixes after v0.8.0 |
 | [fault-model](checking/fault-model.md) | Which losses cannot be avoided, and which could |
 | [ownership-chaos](checking/ownership-chaos.md) | Ownership and recovery under a seeded mix of every fault |
 | [old-cases](checking/old-cases.md) | The earlier bugs' cases and old clusters against version 6 |
@@ -253,6 +254,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [cost-of-fixes-v9](measuring/cost-of-fixes-v9.md) | What the fixes after v0.8.0 cost |
 | [cost-of-version-7](measuring/cost-of-version-7.md) | What the fixes of v0.7.0 cost |
 | [baseline](measuring/baseline.md) | The first versions that passed, which later ones are compared with |
 | [runs](measuring/runs.md) | The runs behind the published figures, failures included |

@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 110 | [At the limits](open-at-the-limits.md), [NF1-NF3](NF1-NF3.md), [JC1](JC1.md) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 115 | [At the limits](open-at-the-limits.md), [NF1-NF3](NF1-NF3.md), [JC1](JC1.md) |
 
 ## The map
 
@@ -847,6 +847,10 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [NS1](NS1.md) A webhook's sink waited for good for one that was killed
 - [NS2](NS2.md) Other partitions made up for one that had lost its end
 - [NS3](NS3.md) A group's changes hid a trial's markers in a topic
+- [NS4](NS4.md) A part's path in S3 could be emptied under a running sink
+- [NS5](NS5.md) The advice for a folder from a live backup left a gap
+- [NS6](NS6.md) One part's records hid Kafka's loss of another's
+- [NS7](NS7.md) Compaction made a continued topic look like another's
 - [NT1](NT1.md) A revoked administrator founded a restored cluster through an empty replica
 - [NT2](NT2.md) Without a majority, a server did not learn a revocation that a replica knew
 - [NT3](NT3.md) A sink that had read the list still had a shut gate
@@ -857,5 +861,6 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [NT8](NT8.md) One tenant shut out every other's consumers over HTTP
 - [NT9](NT9.md) A replica that waited to join asked nobody for revocations
 - [NT10](NT10.md) A distant gateway never learned of a revocation
+- [NU1-NU9](NU1-NU9.md) What the fixes of subscriptions had left
 - [OU8-OU9](OU8-OU9.md) An ending sink aborted its successor's transaction, and one waits on too few brokers
 - [open-at-the-limits](open-at-the-limits.md) Open bugs at the limits of feeds, gateways and replicas
