@@ -29,9 +29,7 @@ func (n *Node) newPing() ping {
 }
 
 func (n *Node) hear(from uint64, p ping) {
-	now := time.Now()
-	elapsed := now.Sub(n.opened)
+	elapsed := time.Since(n.opened)
 	n.clock.HearKept(from, p.Kept, elapsed)
 	n.clock.Hear(from, p.Clock.UnixMilli(), elapsed)
-	n.clock.Compare(now.UnixMilli(), elapsed)
 }

@@ -1,5 +1,7 @@
 # NC1: a follower's fast clock dragged timestamps along while a voter was down
 
+**Open: the fix below was undone,** as the last section says.
+
 **Found by** a model acting as a tester, which changed the rate of a follower's clocks.
 
 **How it showed.** At 8% for 50 s, timestamps led the date by 4 s, with no bound. Order was kept.
@@ -28,3 +30,8 @@ A slow leader beside a right follower looks exactly like a right leader beside a
 
 **Cost.** While a voter is down, a follower whose clock is over a second fast has those feeds refused too. And a slow leader's timestamps trail with no restart, so the manual's exception is wider than it was.
 `TestALeaderWhoseClocksRunSlowDoubtsEachStampThatIsBehind` shows the fix.
+
+## Undone
+
+The two cases cannot be told apart, so the fix had only moved the error from one side to the other, and widened an exception. Timestamps that lead keep their order and skip nothing, and ones that trail have feeds from a time of day refused. So the old bug is the lesser, and the leader takes a follower's kept time again, as v0.8.0 did.
+The exception is as it was. `TestALeaderWhoseClocksRunSlowLosesNoTime` replaces the tests above, and `go run ./test/known NC1` shows the bug.

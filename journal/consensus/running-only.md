@@ -74,7 +74,7 @@ It now runs in CI, with 100 stories for each of 14 casts:
 | `TestScenesWithChangesOfMembers` | Additions, removals and replacements, cut short or split at their commit. A removed machine may come back too |
 | `TestScenesWithTheLastRelease` | The core of v0.8.0 beside today's, which `TestUpgradeLosesNothingInAnyScenes` lays over the tree. Copies keep their release, and upgrades are undone |
 
-The maps' memory is outside Go's heap, and one early run grew to 50 GB under `GOGC=400`. A collection after each story bounds it: 700 stories with each of the first eight casts then took 298 MB, two at a time, and none failed.
+The maps' memory is outside Go's heap, and one early run grew to 50 GB under `GOGC=400`. A collection after each story bounds it.
 
 400 stories with each mixed cast had one failure. The voters were upgraded and at once grew to four, with a split as that committed, and then a snapshot that ran v0.8.0 went on by that release's rule of four. That is [NR11](../bugs/NR11-NR12.md) in v0.8.0's own code, as I read the story, and no later release can change it.
 The servers refuse such a process once the cluster version has risen, which the simulation leaves out. So the members should not be changed before then, and after such a split the search now upgrades a copy before it starts.

@@ -105,7 +105,7 @@ func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	c.followed = stamp
 }
 
-// Doubts counts the stamps that may have been behind by more than Lateness. With a voter down, a slow clock beside a right one
+// Doubts counts the stamps that may have been behind by more than Lateness. After a restart, a slow clock beside a right one
 // cannot be told from a right one beside a fast one.
 func (c *Clock) Doubts() uint64 {
 	c.mu.Lock()
@@ -113,9 +113,12 @@ func (c *Clock) Doubts() uint64 {
 	return c.doubts
 }
 
-// bounds returns what a majority of the clocks has reached, and what a majority has not passed, if so many are known.
-func (c *Clock) bounds(mine time.Time) (reached, unpassed time.Time, ok bool) {
-	known := make([]time.Time, 0, 8)
+// Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
+// clock, unless a majority of the voters' clocks have passed it, or a majority have yet to reach it.
+func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mine, known := origin(own, elapsed), make([]time.Time, 0, 8)
 	for _, id := range c.voters {
 		if reading, heard := c.readings[id]; id == c.self {
 			known = append(known, mine)
@@ -123,45 +126,24 @@ func (c *Clock) bounds(mine time.Time) (reached, unpassed time.Time, ok bool) {
 			known = append(known, reading)
 		}
 	}
-	majority := len(c.voters)/2 + 1
-	if len(known) < majority {
-		return reached, unpassed, false
-	}
-	slices.SortFunc(known, time.Time.Compare)
-	return known[len(known)-majority], known[majority-1], true
-}
-
-// Compare follows each reading that is heard, so that a follower too learns that the clocks have agreed. It may lead when they no longer do.
-func (c *Clock) Compare(own int64, elapsed time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if reached, unpassed, ok := c.bounds(origin(own, elapsed)); ok && !c.agreed && unpassed.Sub(reached) <= Lateness {
-		c.last, c.agreed = later(c.last, reached), true
-	}
-}
-
-// Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
-// clock, unless a majority of the voters' clocks have passed it, or a majority have yet to reach it.
-func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	mine := origin(own, elapsed)
-	if reached, unpassed, ok := c.bounds(mine); ok {
+	if majority := len(c.voters)/2 + 1; len(known) >= majority {
+		slices.SortFunc(known, time.Time.Compare)
+		reached, unpassed := known[len(known)-majority], known[majority-1]
 		if c.last.After(unpassed.Add(Lateness)) {
 			c.last = unpassed
 		}
 		c.last = later(c.last, reached)
 		c.agreed = c.agreed || unpassed.Sub(reached) <= Lateness
-		// Where the clocks disagree, a voter that has run for longer knows better. Later it could only add its own drift.
+		// Where the clocks disagree, a voter that has run for longer knows better.
 		for _, id := range c.voters {
-			if kept, heard := c.kept[id]; heard && !c.agreed {
+			if kept, heard := c.kept[id]; heard {
 				c.last = later(c.last, slices.MinFunc([]time.Time{kept, unpassed}, time.Time.Compare))
 			}
 		}
 		if !mine.After(reached.Add(Lateness)) {
 			c.last = later(c.last, mine)
 		}
-		if unpassed.After(c.last.Add(Lateness)) {
+		if !c.agreed && unpassed.After(c.last.Add(Lateness)) {
 			c.doubts++
 		}
 	}
