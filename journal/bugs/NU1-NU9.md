@@ -1,4 +1,4 @@
-# NU1 to NU12: what the fixes of subscriptions had left
+# NU1 to NU15: what the fixes of subscriptions had left
 
 **Found by** a model acting as a tester, which read those fixes and wrote a case for each with real processes.
 
@@ -12,6 +12,9 @@
 | NU9 | `sqlitecopy` missed an added prefix in a file of v0.8.0 | The file has no record of its prefixes | Such a file is refused if the subscription's checkpoint is past it, as that of one made again from now is |
 | NU12 | A Go subscriber saved an answer as it came, so a sink was not refused, and marked past a change | The answer had the sink's destination | The SDK does not send back one that it was only told. Over gRPC, or with v0.8.0's SDK, it is still taken as given |
 | NU11 | A rebuilt worker emptied its copy for contents that did not come, in a group created in the past | [JF5](JF5.md)'s fix changed what a part at the first checkpoint means | Go workers no longer confirm the contents by themselves, so there they come again as in v0.8.0, like NU7's |
+| NU13 | After a second restore, with `--keep-feeds`, the first lost cluster's timestamp was taken | The refusal began at the last restore | It begins at the first that lost a store |
+| NU14 | A first sink lacked contents that had been consumed under the token of the creation | That passed for a subscriber from before the upgrade | Only an older subscription can have one |
+| NU15 | A Go program that sets its own destination on an answer which has it already is taken to give none, and is then told that another has consumed | NU12's fix: the two saves are the same | **Open.** It skips nothing, where NU12 did. `Renewal` or `TakeOver` avoids it |
 | NU2 | A feed's start, given while every store was down after a jump, misses changes after a whole restore | No store saw the jump, as in [RT1](RT1.md) | **Open.** That restore looks like any other whole one, so only refusing bare timestamps after all of them would do, which NU4's control forbids. One that names its cluster is refused |
 | NU7 | A subscription was created in the past with contents. Its subscriber saved nothing, gave their end as `After`, and got them again | That timestamp is also the first checkpoint: see [JF5](JF5.md) | **Open.** A program that gives the checkpoint as `After` sends the same, and would silently lack the contents. Repeats were preferred |
 
@@ -19,4 +22,4 @@ NU10 is in [KF1](KF1-KC11.md). NU8, a request that a frozen server handles late,
 
 **Cost.** A named subscriber that gives a bare `After` makes two more calls at its start.
 
-**Tests.** `TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster`, `TestAStoreThatIsGivenUpAfterAWholeRestoreRefusesNoTimestamp`, `TestASubscriberThatSavesAnAnswerAsItCameDoesNotPassForTheSink`, `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents` and `TestACopyGoesOnOnlyWithTheSamePrefixes`. NU2 and NU7 are in `test/known`.
+**Tests.** `TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster`, `TestAStoreThatIsGivenUpAfterAWholeRestoreRefusesNoTimestamp`, `TestASubscriberThatSavesAnAnswerAsItCameDoesNotPassForTheSink`, `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents` and `TestACopyGoesOnOnlyWithTheSamePrefixes`. `TestALaterRestoreLeavesTimestampsAsAmbiguousAsTheyWere` and `TestConsumingUnderTheFirstTokenBindsASubscription` have NU13 and NU14. NU2, NU7 and NU15 are in `test/known`.

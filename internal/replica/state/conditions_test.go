@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -189,4 +190,27 @@ func TestNoWriteIsGivenTheTimestampThatEndsContents(t *testing.T) {
 	s := l.subscription("s")
 	require.Equal(t, s.GetCheckpoint()+1, s.GetContentsEnd())
 	require.Greater(t, l.allocate(AllocateTimestamps, 1), s.GetContentsEnd())
+}
+
+func TestConsumingUnderTheFirstTokenBindsASubscription(t *testing.T) {
+	l := newLog(t)
+	require.NoError(t, l.createInParts("", ""))
+	require.NoError(t, l.saveFor(0, l.token(), l.allocate(AllocateTimestamps, 1)))
+	require.ErrorIs(t, l.joinFor(1, 11, "quarry"), refusal.Invalid)
+}
+
+func TestALaterRestoreLeavesTimestampsAsAmbiguousAsTheyWere(t *testing.T) {
+	l := newLog(t)
+	restore := func() {
+		l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
+		l.serve(time.Minute)
+		l.allocate(AllocateTimestamps, 1)
+		l.reload()
+	}
+	restore()
+	l.feeds.NoteMayRepeat()
+	first := l.FeedDirectory().GetAmbiguousAfter()
+	restore()
+	require.Less(t, first, uint64(l.feeds.RestoredAt))
+	require.Equal(t, first, l.FeedDirectory().GetAmbiguousAfter())
 }

@@ -49,8 +49,8 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	m.registry.Refound(how)
 	m.surveys.Refound()
 	m.feeds.ForgetServers()
-	m.feeds.NoteLoss(m.counters.LastTimestamp)
 	m.feeds.NoteRestore()
+	m.feeds.NoteLoss(m.counters.LastTimestamp)
 	// Stores may know later orders by the next numbers. No cluster has given out one for each microsecond.
 	unused := uint64(max(m.counters.LastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000
 	m.orders.LastID, m.orders.EndCount = max(m.orders.LastID, unused), max(m.orders.EndCount, unused)

@@ -25,7 +25,7 @@ func (t *Table) bind(request *quarryv1.SaveSubscriptionRequest, old, saved *quar
 	lone := !TakesOver(request) && !t.isShared(old)
 	switch {
 	case !FromSubscriber(request), named == 0 && !t.consumes(request, old):
-	case named == 0 && last == 0 && old.GetTakeovers() == 0:
+	case named == 0 && last == 0 && old.GetTakeovers() == 0 && t.leases[old.GetName()].flags&leaseBindsCreator == 0:
 		// Its subscriber began before version 9, and may be a sink that names none. The next to arrive gets every part from the checkpoint.
 	case named == 0 && !lone && last != 0 && last != unnamedDestination:
 		return namesNoDestination(old.GetName())

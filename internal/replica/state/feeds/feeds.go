@@ -54,8 +54,10 @@ type Table struct {
 	missing map[string]*quarryv1.FeedServer
 	// Closed says whether the cluster has yet to open after a restore. It is set from version 6 on.
 	Closed func() bool
-	// mayRepeat says that a lost cluster may have handed out timestamps past RestoredAt. It lasts through later restores.
-	mayRepeat bool
+	// mayRepeat says that a lost cluster may have handed out timestamps past RestoredAt. It lasts through later restores, when
+	// repeatsAfter keeps that RestoredAt.
+	mayRepeat    bool
+	repeatsAfter region.Timestamp
 }
 
 // New returns an empty table.

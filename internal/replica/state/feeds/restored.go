@@ -1,6 +1,8 @@
 package feeds
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -15,19 +17,20 @@ func (t *Table) AmbiguousAfter() region.Timestamp {
 	case t.Closed():
 		return wire.AmbiguityUnknown
 	case t.mayRepeat:
-		return t.RestoredAt
+		return cmp.Or(t.repeatsAfter, t.RestoredAt)
 	default:
 		return 0
 	}
 }
 
-// NoteRestore follows NoteLoss. It marks every subscription's token as the lost cluster's, as are the timestamps that were given with it.
+// NoteRestore comes before NoteLoss. It marks every subscription's token as the lost cluster's, as are the timestamps that were given with it.
 func (t *Table) NoteRestore() {
 	for name, lease := range t.leases {
 		lease.flags |= leaseInherited
 		t.leases[name] = lease
 	}
 	if t.mayRepeat {
+		t.repeatsAfter = cmp.Or(t.repeatsAfter, t.RestoredAt)
 		t.NoteMayRepeat()
 	}
 }
@@ -60,11 +63,11 @@ func (t *Table) checkOrigin(request *quarryv1.SaveSubscriptionRequest, old *quar
 	given := request.GetSubscription()
 	checkpoint := region.Timestamp(given.GetCheckpoint())
 	switch {
-	case checkpoint <= t.RestoredAt || t.RestoredAt == 0:
+	case t.RestoredAt == 0:
 		return nil
 	case old == nil && request.GetClusterId() == 0 && !given.GetWithContents():
 		return wire.CheckUnambiguous(checkpoint, t.AmbiguousAfter())
-	case t.leases[old.GetName()].flags&leaseInherited != 0 && !t.isShared(old) && t.consumes(request, old) && t.AmbiguousAfter() != 0:
+	case checkpoint > t.RestoredAt && t.leases[old.GetName()].flags&leaseInherited != 0 && !t.isShared(old) && t.consumes(request, old) && t.AmbiguousAfter() != 0:
 		return refusal.Expired.Because("the token of this save is from before a restore, so its timestamp %d is the lost cluster's: "+
 			"create the subscription %q again with the contents", checkpoint, old.GetName())
 	default:

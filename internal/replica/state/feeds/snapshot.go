@@ -21,11 +21,11 @@ func (t *Table) Sections() []rules.Section {
 	}
 }
 
-// saveDoubts writes when timestamps may have been behind, and then a 1 if they may repeat.
+// saveDoubts writes when timestamps may have been behind, and then a 1 and repeatsAfter if they may repeat.
 func (t *Table) saveDoubts() []byte {
 	buf := wire.AppendUints(nil, uint64(t.behind.from), uint64(t.behind.until))
 	if t.mayRepeat {
-		buf = wire.AppendUints(buf, 1)
+		buf = wire.AppendUints(buf, 1, uint64(t.repeatsAfter))
 	}
 	return buf
 }
@@ -33,6 +33,9 @@ func (t *Table) saveDoubts() []byte {
 func (t *Table) loadDoubts(d *wire.Decoder) {
 	t.behind = behind{region.Timestamp(d.Uint()), region.Timestamp(d.Uint())}
 	t.mayRepeat = d.More() && d.Uint() != 0
+	if d.More() {
+		t.repeatsAfter = region.Timestamp(d.Uint())
+	}
 }
 
 // CaptureLists returns a function that appends the feed servers and the subscriptions, as they are now.

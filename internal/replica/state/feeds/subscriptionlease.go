@@ -38,6 +38,8 @@ const (
 	leaseUntried
 	// leaseInherited lasts from a restore until the next resume, or a save that shows the subscriber to be before it.
 	leaseInherited
+	// leaseBindsCreator says that it was created from version 9 on, so that even its first token is no older sink's.
+	leaseBindsCreator
 )
 
 // NoticeMillis is how long a subscriber may take to learn of a shorter TTL, which it does at its next save.
@@ -90,6 +92,9 @@ func (t *Table) create(s rules.Step, request *quarryv1.SaveSubscriptionRequest, 
 	lease := subscriptionLease{renewed: t.Uptime, flags: t.takeTombstone(saved.GetName()), rank: s.Rank}
 	if request.GetCaller() != "" {
 		lease.flags |= leaseCreatedByOwner
+	}
+	if s.Version >= rules.Version9 {
+		lease.flags |= leaseBindsCreator
 	}
 	t.leases[saved.GetName()] = lease
 }
