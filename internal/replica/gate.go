@@ -141,7 +141,7 @@ func (s *Server) keepRecalling(ctx context.Context) {
 func (s *Server) recallRevocations(ctx context.Context) (loaded bool) {
 	node, reader := s.node.Status(), &s.revocations
 	if node.ClusterID == 0 && len(s.gate.joins) > 0 {
-		node.Members, reader = s.gate.joins, &s.gate.strangers
+		node.Members, reader = slices.Concat(s.gate.joins, s.node.FormerMembers()), &s.gate.strangers
 	} else if node.ClusterID == 0 {
 		node.ClusterID, node.Members, reader = node.LastCluster, s.node.FormerMembers(), &s.gate.strangers
 	}
