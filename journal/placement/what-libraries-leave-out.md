@@ -50,3 +50,17 @@ Requests a second from 32 clients, with values of 100 bytes, in three alternate 
 | node, writes | 11,980, 10,337, 11,190 | 10,109, 10,834, 12,797 |
 
 Reads gain by sharing their questions to the peers. Seven earlier runs of hashistore did not fix which store led, so that some requests were redirected: they gave 4,015 to 5,768 writes before, and 2,813 to 4,572 after. raftstore's runs have that noise too.
+
+## Runs under random faults
+
+A tester's chaos test passed all nine runs that began, each on new seeds: five on hashistore, three on raftstore and one on node. Two of raftstore's were of a build that cedes at once ([ZS3](../bugs/ZS3.md)).
+Its mode that cuts links by routing rules could not start its stores, and was not run.
+
+| The outside checker, for 100 s on four cores | Result |
+|---|---|
+| raftstore, twice, and hashistore, twice | No promise broken |
+| hashistore with every sink | Only Debezium's topic lacked changes, and those printed were deletes. That fits its leaving out deletes of absent keys, which this checker does not know. It was not traced |
+| hashistore, twice, with two packages of tests on the same cores | Feeds had not recovered 30 s after the faults. Nothing was lost or wrong. Stores took about 10 s to start, and in one run feed servers could not be dialled, so the cause is probably the cores. The same seed passed alone |
+| v0.8.0, with the same seed and tests beside it | Passed, with a recovery of 29.8 s |
+
+`TestOwnership` failed once beside the first of those starved runs, and its log was not kept. It passed four times afterwards, twice under the same load.
