@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -132,13 +134,37 @@ func (*bucket) Covers(region.Change) bool  { return true }
 func (b *bucket) String() string { return b.dir.String() }
 func (b *bucket) left() holding  { return holding{Through: b.arrived.Marked} }
 
-func (b *bucket) holds(ctx context.Context, _ holding) (found holding, _ error) {
+func (b *bucket) holds(ctx context.Context, wanted holding) (found holding, _ error) {
 	err := b.retry(ctx, func() error {
 		last, _, err := b.readWriter(ctx)
-		found.Through = last.Marked
+		if found.Through = last.Marked; err == nil && found.lacks(wanted) {
+			found.Through, err = b.shownMarker(ctx, last.Marked)
+		}
 		return err
 	})
 	return found, err
+}
+
+// shownMarker is a folder's. It lists every file, so it is asked for only when the note is in doubt.
+func (b *bucket) shownMarker(ctx context.Context, noted region.Timestamp) (region.Timestamp, error) {
+	names, err := b.dir.List(ctx, "0", math.MaxInt)
+	for _, name := range slices.Backward(names) {
+		if strings.HasSuffix(name, ".resolved") {
+			var last Line
+			text, _, err := b.dir.Join(name).Get(ctx)
+			_ = json.Unmarshal(text, &last) // A reader may just have deleted it.
+			return cmp.Or(last.Resolved, noted), err
+		}
+	}
+	return noted, err
+}
+
+// doubtNote has a run drop no change as a repeat for which only the note speaks.
+func (b *bucket) doubtNote(ctx context.Context) error {
+	return b.retry(ctx, func() (err error) {
+		b.marked, err = b.shownMarker(ctx, b.arrived.Marked)
+		return err
+	})
 }
 
 func (b *bucket) Write(ctx context.Context, changes []region.Change) (err error) {

@@ -102,6 +102,10 @@ func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, want
 		}
 		lowest = min(lowest, found.Through)
 	}
+	// The part that writes a topic's markers may have passed the gap before another part found it.
+	if len(saved.Parts) > 1 && wanted[0].Records == math.MaxUint64 {
+		lowest = 0
+	}
 	return fmt.Errorf("%s has lost changes that it had acknowledged, or is an older copy, so later markers would pass a gap: "+
 		"if a newer copy exists, give that as --to. Otherwise %s", s.To, fillGap(lowest))
 }
@@ -120,6 +124,11 @@ func fillGap(lowest region.Timestamp) string {
 func (s *run) checkContinues(ctx context.Context, checkpoint region.Timestamp) error {
 	if table, is := s.to.(*table); is {
 		return table.checkResumes(checkpoint, s.listed.WithContents)
+	}
+	if bucket, is := s.to.(*bucket); is && bucket.Marked() > checkpoint {
+		if err := bucket.doubtNote(ctx); err != nil {
+			return err
+		}
 	}
 	to, can := s.to.(readable)
 	if !can {
