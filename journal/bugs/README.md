@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 115 | [At the limits](open-at-the-limits.md), [NF1-NF3](NF1-NF3.md), [JC1](JC1.md) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 119 | [At the limits](open-at-the-limits.md), [NF1-NF3](NF1-NF3.md), [JC1](JC1.md) |
 
 ## The map
 
@@ -828,6 +828,10 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KN12](KN12.md) A feed server's certificate acted, and was logged, as any administrator
 - [KN13](KN13.md) An idle subscription held history for ever on an upgraded cluster
 - [KN15](KN15.md) A replica that died after a commit left no audit line
+- [NA1-NA2](NA1-NA2.md) A group's markers can pass Kafka's loss of a part's last changes
+- [NA3](NA3.md) The advice for a bucket from a live copy left a gap
+- [NA4](NA4.md) The write that finds Kafka's loss stays ahead of what is sent again
+- [NA5](NA5.md) An emptied member with `--join` asked only those addresses for revocations
 - [NF1-NF3](NF1-NF3.md) Open writes and long keys at a feed server's limits
 - [NK1](NK1.md) Hashistore served a folder whose logs were older than its mark
 - [NK2](NK2.md) A refused start destroyed the log that was put back

@@ -16,7 +16,9 @@ These are all the runs at 6b22b1c2, on a busy machine. Each held every promise. 
 | `-splits` | 60 | 9205 |
 | `-restores` | 60 | 9206 |
 
-An earlier run found a fault in a fix: a subscription's contents did not come where programs of v0.8.0 expect them ([JF5](../bugs/JF5.md)).
+Two earlier runs of `-hashi`, whose cores two packages of tests shared, missed only that feeds recover in 30 s. The same seed passed alone, and v0.8.0 took 29.8 s under that load. That was not traced.
+
+Another found a fault in a fix: a subscription's contents did not come where programs of v0.8.0 expect them ([JF5](../bugs/JF5.md)).
 
 Testers' older cases that now take a step which is refused: RT7 and QU7 need `recover --may-be-behind`, RT17 the cluster's ID with its timestamp, KC18's control a vouch, and JO5 a rolling upgrade from v0.7.0.
 Two of their tests of random faults need a line changed: one expects an event for deleting an absent key, and one the contents again after their receipt.
