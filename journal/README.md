@@ -238,6 +238,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [leads-v9](checking/leads-v9.md) | Leads that the testers of the first fixes left |
 | [record-v9](checking/record-v9.md) | The outside checker, on the first fixes after v0.8.0 |
 | [fault-model](checking/fault-model.md) | Which losses cannot be avoided, and which could |
 | [ownership-chaos](checking/ownership-chaos.md) | Ownership and recovery under a seeded mix of every fault |

@@ -21,4 +21,4 @@ Two earlier runs of `-hashi`, whose cores two packages of tests shared, missed o
 Another found a fault in a fix: a subscription's contents did not come where programs of v0.8.0 expect them ([JF5](../bugs/JF5.md)).
 
 Testers' older cases that now take a step which is refused: RT7 and QU7 need `recover --may-be-behind`, RT17 the cluster's ID with its timestamp, KC18's control a vouch, and JO5 a rolling upgrade from v0.7.0.
-Two of their tests of random faults need a line changed: one expects an event for deleting an absent key, and one the contents again after their receipt.
+Two of their tests of random faults need [a line changed](../../experiments/checker/testers-judges.patch): one expects an event for deleting an absent key, and one the contents again after their receipt.
