@@ -137,9 +137,13 @@ func (b *bucket) left() holding  { return holding{Through: b.arrived.Marked} }
 func (b *bucket) holds(ctx context.Context, wanted holding) (found holding, _ error) {
 	err := b.retry(ctx, func() error {
 		last, _, err := b.readWriter(ctx)
-		if found.Through = last.Marked; err == nil && found.lacks(wanted) {
-			found.Through, err = b.shownMarker(ctx, last.Marked)
+		found.Through = last.Marked
+		if err != nil || !found.lacks(wanted) {
+			return err
 		}
+		// A successor is judged by the note, so the files can only count against it.
+		shown, err := b.shownMarker(ctx, last.Marked)
+		found.Through = min(shown, last.Marked)
 		return err
 	})
 	return found, err

@@ -11,3 +11,5 @@
 **Cost.** A listing of the whole path at such times.
 
 **Test.** `TestThirdPartyAdviceGoesByTheFilesOfABucketThatWasCopiedLive`.
+
+The first form of this fix let the files count for more than a note that was gone, and so advised an `--after` that the next sink refused. `TestThirdPartyAPartOfABucketThatIsEmptiedStopsTheSink` caught that. The files now count only against the note.
