@@ -71,15 +71,6 @@ func (h *Host) Admit(ctx context.Context, holder string) (context.Context, *Stre
 	return room.With(ctx, s), s, nil
 }
 
-// EndAll ends every stream that there is now.
-func (h *Host) EndAll(cause error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for s := range h.streams {
-		s.end(cause)
-	}
-}
-
 // Close gives up its place and its room.
 func (s *Stream) Close() {
 	s.end(context.Canceled)

@@ -202,7 +202,6 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeatAfter(s.source.Every(source.RenewEvery), "measuring progress", s.source.Measure),
 		s.repeatAfter(s.source.Every(source.RenewEvery), "renewing the lease", s.source.Renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.CheckReach),
-		s.repeat(refreshEvery, "giving way", s.sendGuestsAway),
 		s.repeat(source.ReviewEvery, "reviewing the shards", s.source.Review),
 	} {
 		running.Go(func() error {
@@ -241,14 +240,6 @@ func (s *Server) saveLog(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-}
-
-// sendGuestsAway does for hosted streams what the others do for themselves. Their client would try this server again for ever.
-func (s *Server) sendGuestsAway(context.Context) error {
-	if s.config.Host != nil && !s.source.Healthy() {
-		s.config.Host.EndAll(source.ErrGivingWay)
-	}
-	return nil
 }
 
 func (s *Server) register(ctx context.Context) error {

@@ -13,9 +13,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
-	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/server"
-	"quarry.example/quarry/server/internal/feed/source"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
@@ -116,24 +114,6 @@ func TestAStuckServerGivesWay(t *testing.T) {
 	require.Equal(t, second.address, w.shards()[0].GetServer())
 	capture.stuck.Unlock()
 	w.awaitShards(2)
-}
-
-func TestAStuckServerEndsTheStreamsThatItHosts(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	host := hosted.New(w.client, 1)
-	w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, Host: host, Timeouts: timeouts.Default})
-	capture := w.newest
-	w.serve(changelog.Limits{})
-	w.awaitShards(2)
-	life, stream, err := host.Admit(w.ctx, "")
-	require.NoError(t, err)
-	defer stream.Close()
-
-	capture.stuck.Lock()
-	defer capture.stuck.Unlock()
-	<-life.Done()
-	require.ErrorIs(t, context.Cause(life), source.ErrGivingWay)
 }
 
 func TestRetentionWaitsForAStoreThatIsDown(t *testing.T) {
