@@ -193,6 +193,8 @@ type SubscribeRequest struct {
 	AsksPass        bool   `protobuf:"varint,341,opt,name=asks_pass,json=asksPass,proto3" json:"asks_pass,omitempty"`
 	Left            bool   `protobuf:"varint,342,opt,name=left,proto3" json:"left,omitempty"`
 	PreviousOf      []byte `protobuf:"bytes,343,opt,name=previous_of,json=previousOf,proto3,oneof" json:"previous_of,omitempty"`
+	LeavesOut       bool   `protobuf:"varint,344,opt,name=leaves_out,json=leavesOut,proto3" json:"leaves_out,omitempty"`
+	Credit          uint32 `protobuf:"varint,345,opt,name=credit,proto3" json:"credit,omitempty"`
 	// With peer: whose share of the server's memory it takes.
 	Claimant      uint64 `protobuf:"fixed64,440,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -339,6 +341,20 @@ func (x *SubscribeRequest) GetPreviousOf() []byte {
 		return x.PreviousOf
 	}
 	return nil
+}
+
+func (x *SubscribeRequest) GetLeavesOut() bool {
+	if x != nil {
+		return x.LeavesOut
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
 }
 
 func (x *SubscribeRequest) GetClaimant() uint64 {
@@ -974,7 +990,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x06Before\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x18\n" +
 	"\aexisted\x18\x02 \x01(\bR\aexisted\x12\x1a\n" +
-	"\bcontents\x18\x03 \x01(\bR\bcontents\"\xe8\x04\n" +
+	"\bcontents\x18\x03 \x01(\bR\bcontents\"\xa1\x05\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -993,7 +1009,10 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\tasks_pass\x18\xd5\x02 \x01(\bR\basksPass\x12\x13\n" +
 	"\x04left\x18\xd6\x02 \x01(\bR\x04left\x12%\n" +
 	"\vprevious_of\x18\xd7\x02 \x01(\fH\x00R\n" +
-	"previousOf\x88\x01\x01\x12\x1b\n" +
+	"previousOf\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"leaves_out\x18\xd8\x02 \x01(\bR\tleavesOut\x12\x17\n" +
+	"\x06credit\x18\xd9\x02 \x01(\rR\x06credit\x12\x1b\n" +
 	"\bclaimant\x18\xb8\x03 \x01(\x06R\bclaimantB\x0e\n" +
 	"\f_previous_ofJ\x04\b-\x10.J\x04\bd\x10eJ\x06\b\xac\x02\x10\xad\x02R\vlast_resortR\blog_onlyR\x06merged\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
