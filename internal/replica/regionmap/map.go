@@ -121,6 +121,9 @@ func (w *Writer) Pace() { w.tree.Pace() }
 // KeepTurns is the tree's.
 func (w *Writer) KeepTurns() { w.tree.KeepTurns() }
 
+// BoundMemory is the tree's.
+func (w *Writer) BoundMemory() { w.tree.BoundMemory() }
+
 // Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
 func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 	done := w.tree.Reset(keys)

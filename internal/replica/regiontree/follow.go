@@ -63,11 +63,7 @@ func (p *Place) ThreeVoters() (first, second, third, leader uint32, ok bool) {
 
 // Voters returns how many peers a place in s has, and which of them leads.
 func (s *State) Voters(p Place) (count, leader int) {
-	if count = p.peers.Len(); p.leader&withRoles != 0 {
-		roles := s.peers.Item(p.peers, count-1)
-		count -= int(1 + roles/maxList + roles%maxList)
-	}
-	return count, int(p.leader &^ withRoles)
+	return countVoters(p.peers), int(p.leader &^ withRoles)
 }
 
 // Voter returns the number of the store that is peer i of a place in s.

@@ -53,11 +53,15 @@ func (t *Tree) withinClaim(b *book, g *growth) bool {
 	return t.rules >= Rules5 && !g.skips && b.holdings+g.kept <= b.claim+g.replaced
 }
 
+// mostHoldings leaves a quarter of the allowance free, from cluster version 9. A heartbeat is never refused, and may give
+// any region a list of 32 bytes, which is a quarter of spanPrice.
+func (t *Tree) mostHoldings() uint64 { return t.limits.allowance - t.limits.allowance/4*bit(t.bounded) }
+
 // checkHoldings refuses to let a store add bytes to the map that it has no room for.
 func (t *Tree) checkHoldings(store, bytes uint64) error {
 	// Other stores may have used the IDs that it skipped.
 	runs := min(t.tombstones.skipped[store], uint64(t.tombstones.runs.count))
-	if t.stores.book(store).holdings+runs*runPrice+bytes > t.limits.allowance {
+	if t.stores.book(store).holdings+runs*runPrice+bytes > t.mostHoldings() {
 		return fmt.Errorf("store %d holds as much of the map as one store may: merge its regions or move them to other stores, "+
 			"and reset the keys of gaps that it has left, or all keys if it has left many IDs unused", store)
 	}

@@ -7,13 +7,17 @@ import (
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-// Roles take no room in a record. A region that has any sets one bit beside its leader's place, and its list goes on
-// past the peers: the learners and those that are lagging, each sorted, and one number that counts both.
+// Roles take no room in a record. A region that has any sets one bit beside its leader's place, and its list goes on past the peers
+// with the learners, sorted. The list's note has a bit for each place whose store is lagging, and above those counts the learners.
+// So no list takes over 32 bytes, which mostHoldings counts on.
 const (
-	withRoles = 1 << 7
-	// maxList is the length of a list in which every store but the leader is lagging.
+	withRoles     = 1 << 7
+	learnersShift = region.MaxPeers
+	// maxList is how many stores a region names if all but the leader are lagging.
 	maxList = 2 * region.MaxPeers
 )
+
+func countVoters(list slab.List) int { return list.Len() - int(list.Note()>>learnersShift) }
 
 func (r *record) hasRoles() bool { return r.leader&withRoles != 0 }
 
@@ -28,24 +32,28 @@ type members struct {
 // of returns a region's peers, and its roles or nil. They are valid until the next call.
 func (m *members) of(r *record, lists *slab.Blocks, ids []uint64) (peers []uint64, _ *region.Roles) {
 	list := lists.AppendList(m.list[:0], r.peers)
-	for i, number := range list[:len(list)-int(bit(r.hasRoles()))] {
+	for i, number := range list {
 		list[i] = ids[number]
 	}
 	if !r.hasRoles() {
 		return list, nil
 	}
-	counts := list[len(list)-1]
-	list, m.roles.Lagging = cutLast(list[:len(list)-1], counts%maxList)
-	list, m.roles.Learners = cutLast(list, counts/maxList)
-	return list, &m.roles
+	voters, named := countVoters(r.peers), len(list)
+	for i, store := range list {
+		if r.peers.Note()>>i&1 != 0 {
+			list = append(list, store)
+		}
+	}
+	slices.Sort(list[named:])
+	m.roles.Learners, m.roles.Lagging = clipOrNil(list[voters:named]), clipOrNil(list[named:])
+	return slices.Clip(list[:voters]), &m.roles
 }
 
-func cutLast(list []uint64, count uint64) (rest, last []uint64) {
-	if count == 0 {
-		return list, nil
+func clipOrNil(list []uint64) []uint64 {
+	if len(list) == 0 {
+		return nil
 	}
-	at := len(list) - int(count)
-	return list[:at:at], slices.Clip(list[at:])
+	return slices.Clip(list)
 }
 
 // peersOf returns a region's peers, which are valid until the next use of t.members.
@@ -62,24 +70,23 @@ func (t *Tree) leaderNumber(r *record) storeNumber {
 
 // seat gives a region its peers, leader and roles.
 func (t *Tree) seat(r *record, peers []uint64, leader uint64, roles *region.Roles) {
-	var space [maxList]uint64
+	var space [region.MaxPeers]uint64
+	var note uint32
 	r.leader = uint8(slices.Index(peers, leader))
 	list := append(space[:0], peers...)
 	if !roles.Empty() {
 		r.leader |= withRoles
-		for _, stores := range [...][]uint64{roles.Learners, roles.Lagging} {
-			list = append(list, stores...)
-			slices.Sort(list[len(list)-len(stores):])
+		list, note = append(list, roles.Learners...), uint32(len(roles.Learners))<<learnersShift
+		slices.Sort(list[len(peers):])
+		for _, store := range roles.Lagging {
+			note |= 1 << slices.Index(list, store)
 		}
 	}
 	for i, id := range list {
 		list[i] = t.stores.number(id)
 	}
-	if r.hasRoles() {
-		list = append(list, uint64(len(roles.Learners)*maxList+len(roles.Lagging)))
-	}
 	t.peers.RetireList(r.peers)
-	r.peers = t.peers.PutList(list)
+	r.peers = t.peers.PutList(list, note)
 }
 
 // sameRoles reports whether held has the roles that r names, in any order. For a plain heartbeat it reads no list.

@@ -17,6 +17,8 @@ type scene struct {
 	*testing.T
 	tree *Tree
 	now  int64
+	// bounded has its entries follow BoundMemory.
+	bounded bool
 }
 
 func newScene(t *testing.T) *scene {
@@ -64,10 +66,17 @@ func describe(span *region.Span) string {
 	return fmt.Sprintf("%s %s-%s v%d", name, span.Range.Start, span.Range.End, span.Epoch.Version)
 }
 
+func (s *scene) begin() {
+	if s.tree.Begin(s.tree.Position()+1, s.now); s.bounded {
+		s.tree.Pace()
+		s.tree.BoundMemory()
+	}
+}
+
 // send applies a heartbeat, or the pieces of a split, and returns the verdicts with their grounds.
 func (s *scene) send(reports ...region.Report) string {
 	verdicts, answers := make([]region.Verdict, len(reports)), []string{}
-	s.tree.Begin(s.tree.Position()+1, s.now)
+	s.begin()
 	defer s.tree.End()
 	if len(reports) > 1 {
 		s.tree.Pieces(reports, make([]uint32, len(reports)), verdicts)

@@ -191,7 +191,7 @@ func (t *Tree) divide(head *region.Report, followers []region.Report) {
 		r := &followers[i]
 		slot, held := t.records.Alloc()
 		*held = model
-		held.id, held.counter, held.load, held.keyBytes, held.peers = r.ID, r.Counter, load{}, uint16(len(r.Range.Start)), t.peers.PutList(list)
+		held.id, held.counter, held.load, held.keyBytes, held.peers = r.ID, r.Counter, load{}, uint16(len(r.Range.Start)), t.peers.PutList(list, model.peers.Note())
 		if held.heard.markUnmeasured(r.Unmeasured); !r.Unmeasured {
 			held.load = load{r.Bytes, r.Keys}
 		}

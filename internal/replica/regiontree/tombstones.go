@@ -6,7 +6,8 @@ import (
 
 const (
 	// compactionsPerEntry and compactionsPerReshape are how many tombstones may be compacted at once.
-	// A region leaves at most once for each reshape, so that keeps up with any load.
+	// A region leaves at most once for each reshape, and at most half of the reshapes go to paying the sweep's debt.
+	// So that keeps up with any load, unless lookups take its place.
 	compactionsPerEntry   = 16
 	compactionsPerReshape = 2
 	// earlierCompactionsPerEntry holds up to Rules5. A whole cycle's tombstones ripen at once, and at this pace they slow heartbeats down.
@@ -16,6 +17,9 @@ const (
 	compactionsWhenPaced = 256
 	// lookupsPerCompaction is how many IDs, looked up to join runs, count as one more.
 	lookupsPerCompaction = 8
+	// From cluster version 9, a queue has room for a tombstone for each span only up to roomInAnyMap times what it keeps in any
+	// case, which is 2 million. In a larger map, spansPerTombstone share one.
+	roomInAnyMap, spansPerTombstone = 32, 4
 	// legacyCycleMillis is the shortest cycle under Rules1.
 	legacyCycleMillis = 60_000
 )
@@ -101,50 +105,77 @@ func (t *Tree) endCycleIfDue() {
 	}
 }
 
-// compact moves up to steps tombstones on, if so many are due. What the last call of
-// this entry overspent is taken off.
+// compact moves up to steps tombstones on, if so many are due. What the last call of this entry overspent on lookups is
+// taken off. From cluster version 9, it takes every step all the same while the tombstones are too many, but looks nothing up.
 func (t *Tree) compact(steps int) {
-	m, keep := &t.tombstones, t.limits.tombstones
 	t.compactionCredit = min(t.compactionCredit, 0) + steps*lookupsPerCompaction
-	for ; t.compactionCredit > 0 && t.rules >= Rules2 && t.sweeper.debt == 0; t.compactionCredit -= lookupsPerCompaction {
-		tooMany := m.recent.count > keep+int(t.spans())
-		if t.compacted++; t.paced && t.compacted > compactionsWhenPaced && !tooMany && !t.olderIsFull() {
+	if t.rules < Rules2 || t.sweeper.debt > 0 {
+		return
+	}
+	for ; t.compactionCredit > 0; t.compactionCredit, steps = t.compactionCredit-lookupsPerCompaction, steps-1 {
+		t.compacted++
+		if t.paced && t.compacted > compactionsWhenPaced && !t.anyQueueIsFull() || !t.anyTombstoneIsDue() {
 			return
 		}
-		if m.recent.count > keep && (m.ripe > 0 || tooMany) {
-			m.ripe, m.beforeCycle = max(m.ripe-1, 0), max(m.beforeCycle-1, 0)
-			m.endAmnesties()
-			switch gone, last := m.recent.pop(); {
-			case !last || t.ids.find(gone.id) != 0:
-			case gone.partial || m.older.byID[gone.id].count != 0:
-				// An earlier tombstone that is left in older would hide the run.
-				m.older.push(gone)
-			default:
-				t.addToRuns(gone)
-			}
-		} else if m.older.count <= keep {
-			return
+		t.compactOne(t.bridged)
+	}
+	for ; steps > 0 && t.bounded && t.anyQueueIsFull(); steps-- {
+		t.compactOne(func(low, high uint64) bool { return low+1 == high })
+	}
+}
+
+func (t *Tree) recentIsDue() bool {
+	m := &t.tombstones
+	return m.recent.count > t.limits.tombstones && m.ripe > 0 || t.isFull(&m.recent)
+}
+
+func (t *Tree) anyTombstoneIsDue() bool {
+	return t.recentIsDue() || t.tombstones.older.count > t.limits.tombstones
+}
+
+// compactOne moves on the first tombstone of each queue, if that is due.
+func (t *Tree) compactOne(bridged func(low, high uint64) bool) {
+	m := &t.tombstones
+	if t.recentIsDue() {
+		m.ripe, m.beforeCycle = max(m.ripe-1, 0), max(m.beforeCycle-1, 0)
+		m.endAmnesties()
+		switch gone, last := m.recent.pop(); {
+		case !last || t.ids.find(gone.id) != 0:
+		case gone.partial || m.older.byID[gone.id].count != 0:
+			// An earlier tombstone that is left in older would hide the run.
+			m.older.push(gone)
+		default:
+			t.addToRuns(gone, bridged)
 		}
-		if m.older.count > keep {
-			switch gone, last := m.older.pop(); {
-			case !last || t.knows(gone.id):
-			case t.rules >= Rules3 && gone.partial && t.floors[gone.version] > 0 && !t.olderIsFull():
-				m.older.push(gone)
-			default:
-				t.addToRuns(gone)
-			}
+	}
+	if m.older.count > t.limits.tombstones {
+		switch gone, last := m.older.pop(); {
+		case !last || t.knows(gone.id):
+		case t.rules >= Rules3 && gone.partial && t.floors[gone.version] > 0 && !t.olderIsFull():
+			m.older.push(gone)
+		default:
+			t.addToRuns(gone, bridged)
 		}
 	}
 }
 
-// olderIsFull reports whether more tombstones wait for their gaps than honest stores could have left.
-func (t *Tree) olderIsFull() bool {
-	return t.rules >= Rules4 && t.tombstones.older.count > t.limits.tombstones+int(t.spans())
+// isFull reports whether a queue has more tombstones than honest stores could have left, or than are worth their memory.
+// A store could otherwise add two for each span that it has paid for, which would take more than the span.
+func (t *Tree) isFull(queue *tombstoneQueue) bool {
+	room := int(t.spans())
+	if t.bounded {
+		room = min(room, max(roomInAnyMap*t.limits.tombstones, room/spansPerTombstone))
+	}
+	return queue.count > t.limits.tombstones+room
 }
 
-func (t *Tree) addToRuns(gone tombstone) {
+func (t *Tree) olderIsFull() bool { return t.rules >= Rules4 && t.isFull(&t.tombstones.older) }
+
+func (t *Tree) anyQueueIsFull() bool { return t.isFull(&t.tombstones.recent) || t.olderIsFull() }
+
+func (t *Tree) addToRuns(gone tombstone, bridged func(low, high uint64) bool) {
 	runs := &t.tombstones.runs
-	runs.add(gone, t.bridged)
+	runs.add(gone, bridged)
 	if t.rules == Rules2 && runs.count > t.limits.runs {
 		runs.joinLowest()
 	}
@@ -178,7 +209,11 @@ func (t *Tree) bridged(low, high uint64) bool {
 func (t *Tree) holdFloor(id uint64) {
 	if m := &t.tombstones; t.rules >= Rules3 && m.exactVersion(id) == 0 {
 		m.recent.push(tombstone{id: id, version: m.runs.version(id), partial: true})
-		if !t.prepaid {
+		switch {
+		case t.prepaid:
+		case t.bounded:
+			t.tidy(1)
+		default:
 			t.compact(compactionsPerReshape)
 		}
 	}

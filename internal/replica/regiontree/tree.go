@@ -51,6 +51,8 @@ type Tree struct {
 	// compacted counts its tries in this entry, and broad the spans that broad reports have touched. paced says that both are limited.
 	compacted, broad int
 	paced            bool
+	// bounded says that BoundMemory holds in this entry.
+	bounded bool
 
 	rerouted    []uint64
 	evictions   []Eviction
@@ -160,7 +162,7 @@ func (t *Tree) Upgrade(to Rules) {
 func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
 	t.stamp, t.evictions, t.displaced = heardAt(nowMillis, t.tombstones.cycle), nil, nil
-	t.compactionCredit, t.compacted, t.broad, t.paced = 0, 0, 0, false
+	t.compactionCredit, t.compacted, t.broad, t.paced, t.bounded = 0, 0, 0, false, false
 	t.turns = turns{}
 	if len(t.invalid) > 0 {
 		clear(t.invalid)
@@ -169,6 +171,10 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 
 // Pace holds the present entry to compactionsWhenPaced and broadPerEntry. It is a rule of cluster version 8, whose snapshots are those of Rules7.
 func (t *Tree) Pace() { t.paced = true }
+
+// BoundMemory has the present entry keep the tombstones within their room, and leave room in each store's allowance
+// for its lists of peers. It is a rule of cluster version 9.
+func (t *Tree) BoundMemory() { t.bounded = true }
 
 // End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers, roles or presence
 // it changed, perhaps with repeats. They are valid until the next Begin.

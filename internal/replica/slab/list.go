@@ -10,25 +10,43 @@ const (
 	packedItems = 3
 	packedBits  = 21
 	packedMask  = 1<<packedBits - 1
-	spilled     = 1 << 63
-	itemBytes   = 8
+
+	// A list that has spilled has, from its lowest bit up, the block's address, the count, the note and these two bits.
+	countShift, countMask = 32, 1<<6 - 1
+	noteShift, noteMask   = 38, 1<<24 - 1
+	longItems, spilled    = 1 << 62, 1 << 63
 )
 
-// List is a short list of numbers in one word. Up to three small, nonzero numbers, such as a
-// region's usual peers, are packed into the word itself; any other list spills into an Arena.
-// The zero List is empty.
+// List is up to 63 numbers, and a note of 24 bits, in one word. Up to three small, nonzero numbers with no note, such as a
+// region's usual peers, are packed into the word itself. Any other list spills into an Arena, where it takes two
+// bytes for each number if all are from 1 to 65,536, and otherwise eight. The zero List is empty.
 type List uint64
 
-func listIn(b Block) List { return spilled | List(b.length)<<32 | List(b.address) }
+func (l List) itemBytes() int {
+	if l&longItems != 0 {
+		return 8
+	}
+	return 2
+}
 
-func (l List) block() Block { return Block{address: uint32(l), length: uint32(l &^ spilled >> 32)} }
+func (l List) block() Block {
+	return Block{address: uint32(l), length: uint32(l.Len() * l.itemBytes())}
+}
 
 // Len returns the number of items.
 func (l List) Len() int {
 	if l&spilled != 0 {
-		return l.block().Len() / itemBytes
+		return int(l >> countShift & countMask)
 	}
 	return (bits.Len64(uint64(l)) + packedBits - 1) / packedBits
+}
+
+// Note returns what PutList was given.
+func (l List) Note() uint32 {
+	if l&spilled == 0 {
+		return 0
+	}
+	return uint32(l >> noteShift & noteMask)
 }
 
 // Trio returns the items of a list that has three in its own word.
@@ -39,20 +57,29 @@ func (l List) Trio() (first, second, third uint32, ok bool) {
 // OfTrio returns one of those.
 func (l List) OfTrio(i uint8) uint32 { return uint32(l >> (i * packedBits % 64) & packedMask) }
 
-// PutList stores a copy of items.
-func (a *Arena) PutList(items []uint64) List {
-	if len(items) <= packedItems && !slices.ContainsFunc(items, func(item uint64) bool { return item == 0 || item > packedMask }) {
-		var l List
+// PutList stores a copy of items, and a note.
+func (a *Arena) PutList(items []uint64, note uint32) (l List) {
+	within := func(highest uint64) bool {
+		return !slices.ContainsFunc(items, func(item uint64) bool { return item == 0 || item > highest })
+	}
+	if note == 0 && len(items) <= packedItems && within(packedMask) {
 		for i, item := range items {
 			l |= List(item) << (i * packedBits)
 		}
 		return l
 	}
-	b := a.Alloc(len(items) * itemBytes)
-	for i, item := range items {
-		binary.LittleEndian.PutUint64(a.Bytes(b)[i*itemBytes:], item)
+	if l = spilled | List(note)<<noteShift | List(len(items))<<countShift; !within(1 << 16) {
+		l |= longItems
 	}
-	return listIn(b)
+	b := a.Alloc(l.block().Len())
+	for i, item := range items {
+		if l&longItems != 0 {
+			binary.LittleEndian.PutUint64(a.Bytes(b)[i*8:], item)
+		} else {
+			binary.LittleEndian.PutUint16(a.Bytes(b)[i*2:], uint16(item-1))
+		}
+	}
+	return l | List(b.address)
 }
 
 // RetireList is Retire for a list.
@@ -64,10 +91,14 @@ func (a *Arena) RetireList(l List) {
 
 // Item returns item i of a list.
 func (a *Blocks) Item(l List, i int) uint64 {
-	if l&spilled != 0 {
-		return binary.LittleEndian.Uint64(a.Bytes(l.block())[i*itemBytes:])
+	switch {
+	case l&spilled == 0:
+		return uint64(l) >> (uint(i) * packedBits) & packedMask
+	case l&longItems == 0:
+		return uint64(binary.LittleEndian.Uint16(a.Bytes(l.block())[i*2:])) + 1
+	default:
+		return binary.LittleEndian.Uint64(a.Bytes(l.block())[i*8:])
 	}
-	return uint64(l) >> (uint(i) * packedBits) & packedMask
 }
 
 // AppendList appends a list's items to dst.

@@ -100,11 +100,21 @@ func TestBlocksKeepTheirBytesAndAreReused(t *testing.T) {
 func TestListsHoldAnyNumbers(t *testing.T) {
 	arena := NewArena(newPool(t))
 	for _, items := range [][]uint64{nil, {1}, {7, packedMask, 1}, {packedMask + 1}, {5, 0}, {1, 2, 3, 4}, {math.MaxUint64, 2}} {
-		list := arena.PutList(items)
+		list := arena.PutList(items, 0)
 		require.Equal(t, items, arena.AppendList(nil, list))
 		for i, item := range items {
 			require.Equal(t, item, arena.Item(list, i))
 		}
 		arena.RetireList(list)
+	}
+}
+
+func TestAListKeepsItsNoteAndTakesTwoBytesForASmallNumber(t *testing.T) {
+	arena := NewArena(newPool(t))
+	for bytes, items := range map[int][]uint64{0: nil, 2: {1}, 8: {1 << 16, 1, 2, 3}, 16: {1<<16 + 1, 1}} {
+		list := arena.PutList(items, noteMask)
+		require.Equal(t, items, arena.AppendList(nil, list))
+		require.EqualValues(t, noteMask, list.Note())
+		require.Equal(t, bytes, list.block().Len())
 	}
 }

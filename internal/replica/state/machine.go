@@ -173,6 +173,7 @@ func (m *Machine) runOnMap(s rules.Step, w *regionmap.Writer) {
 	}
 	if s.Version >= Version9 {
 		w.KeepTurns()
+		w.BoundMemory()
 	}
 	w.WarmStores(m.named)
 	reports := 0
