@@ -16,10 +16,12 @@ const (
 	garbageShare = 5
 	// Only a crowd of clients fills a small map's heap past crowdedBytes. Garbage must not double what they take.
 	crowdedBytes, crowdedGCPercent = 320 << 20, 60
+	// A heap of that size that is mostly keys or tombstones is quick to collect, since the collector does not read those.
+	bulkGCPercent = 25
 )
 
-// spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, and a crowded leader's
-// garbage small, unless GOGC is set.
+// spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, and the garbage of any
+// large heap small, unless GOGC is set.
 //
 // With thousands of stores connected, one takes every idle processor for 50 ms, and two in ten seconds can make a hundredth
 // of the reports late. Most of the garbage is the Raft library's copy of each entry. See journal/requests/leader-stalls.md.
@@ -36,14 +38,19 @@ func (s *Server) spaceCollections(ctx context.Context) {
 		}
 	}
 	defer set(usualGCPercent)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	for wake.Sleep(ctx, time.Second) {
-		if _, _, leads := s.node.Leader(); !leads {
-			set(usualGCPercent)
-			continue
-		}
 		metrics.Read(samples)
-		set(gcPercentFor(uint64(s.state.Map.Stats().MemoryBytes), samples[0].Value.Uint64()+samples[1].Value.Uint64()))
+		live, scanned := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		_, _, leads := s.node.Leader()
+		switch percent := gcPercentFor(uint64(s.state.Map.Stats().MemoryBytes), live); {
+		case percent == crowdedGCPercent && scanned < live/2:
+			set(bulkGCPercent)
+		case leads:
+			set(percent)
+		default:
+			set(min(percent, usualGCPercent))
+		}
 	}
 }
 

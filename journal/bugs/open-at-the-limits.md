@@ -14,14 +14,11 @@
 | JL4 | Neither an election nor a handover asks what a replica has applied |
 | JL5 | Each store may take 16 MiB for claims and wanted ranges, and nothing bounds the sum |
 | JL6 | Every region past version 2²³ gets the highest rank, whatever its term |
-| JL7 | The orders' section of a snapshot is built whole between two entries, and copied three times |
 | JL8 | The leader keeps every claim of a survey on the heap, with its keys |
 | JV1a | A gateway carries one window of lookups for each round trip |
 | JV1b | A feed server's lookups go through the same gateways as routers' |
 | JV2 | Only 256 refused ranges are remembered for an heir's next tick |
-| JM1 | A region's price leaves out a long list of peers |
 | JM2 | A piece with short keys is priced too low to count as long work |
-| JM4 | Looking up the IDs beside a tombstone uses up the credit for compacting it, and nobody is charged for one |
 | JC3 | The health check's deadline is fixed, while a read's follows the network |
 | JO3 | A replica with no room answers `ErrInvalid`, so the client tries no other |
 | JU2 | A drain is refused if any region cannot move, and the survey advises one for the sake of the others |

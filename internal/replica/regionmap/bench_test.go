@@ -253,7 +253,7 @@ func (m *bench) restoreAndBuild(b *testing.B) {
 	var tree time.Duration
 	for b.Loop() {
 		r, start := newReplica(b), time.Now()
-		require.NoError(b, r.Restore(m.position, bufio.NewReaderSize(bytes.NewReader(encoded), 1<<20)))
+		require.NoError(b, r.Restore(m.position, bufio.NewReaderSize(bytes.NewReader(encoded), 1<<20), func() {}))
 		tree += time.Since(start)
 		r.publish()
 		b.ReportMetric(float64(r.Stats().MemoryBytes)/1e6, "MB")

@@ -126,7 +126,7 @@ func (r *replica) encode() []byte {
 
 // restore replaces the map by the other's.
 func (r *replica) restore(from *replica) {
-	require.NoError(r.t, r.Restore(from.position, bufio.NewReader(bytes.NewReader(from.encode()))))
+	require.NoError(r.t, r.Restore(from.position, bufio.NewReader(bytes.NewReader(from.encode())), func() {}))
 	r.position, r.now = from.position, from.now
 }
 

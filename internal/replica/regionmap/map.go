@@ -262,10 +262,12 @@ func (m *Map) Position() uint64 {
 // Restore replaces the whole map by a snapshot taken at position, and reads nothing past its end.
 // Size queries are refused until the index has been built again, and an open Snapshot fails. On an
 // error the map keeps its regions.
-func (m *Map) Restore(position uint64, snapshot *bufio.Reader) (err error) {
+// It calls loaded once the snapshot has been read whole, and before any reader can see it.
+func (m *Map) Restore(position uint64, snapshot *bufio.Reader, loaded func()) (err error) {
 	m.index.Rebuild(func() {
 		var tree *regiontree.Tree
 		if tree, err = restoreTree(position, snapshot); err == nil {
+			loaded()
 			m.replace(tree)
 		}
 	})

@@ -115,7 +115,7 @@ func TestDamagedMapGivesNoWholeSnapshot(t *testing.T) {
 	var written bytes.Buffer
 	_, err := snapshot.WriteTo(&written)
 	require.ErrorContains(t, err, "the region map is damaged in memory: span 9999: region 10000 has store")
-	require.ErrorIs(t, newReplica(t).Restore(1, bufio.NewReader(&written)), io.ErrUnexpectedEOF)
+	require.ErrorIs(t, newReplica(t).Restore(1, bufio.NewReader(&written), func() {}), io.ErrUnexpectedEOF)
 }
 
 func TestRestoreReplacesEverything(t *testing.T) {
@@ -123,7 +123,7 @@ func TestRestoreReplacesEverything(t *testing.T) {
 	other, _ := loaded(t, 10)
 	r.publish()
 	before, damaged := r.spans(everything), other.encode()[:100]
-	require.ErrorIs(t, r.Restore(1, bufio.NewReader(bytes.NewReader(damaged))), io.ErrUnexpectedEOF)
+	require.ErrorIs(t, r.Restore(1, bufio.NewReader(bytes.NewReader(damaged)), func() {}), io.ErrUnexpectedEOF)
 	require.Equal(t, before, r.spans(everything))
 	require.EqualValues(t, 3000, r.size(everything).Regions)
 

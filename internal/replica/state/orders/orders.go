@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -306,7 +307,7 @@ func (t *Table) Deliver(at rules.Step, store uint64) (orders []*quarryv1.Order, 
 }
 
 // Page finds, in order, up to limit of the pending orders whose ID is above after, and whether there are more.
-// The function that it returns copies them, and needs no lock.
+// The function that it returns adds what each waits for, and needs no lock. Their regions and steps are the table's, and must not be changed.
 func (t *Table) Page(after uint64, limit int) func() (page []*quarryv1.Order, more bool) {
 	var page []*quarryv1.Order
 	var waits []string
@@ -319,8 +320,12 @@ func (t *Table) Page(after uint64, limit int) func() (page []*quarryv1.Order, mo
 		return !more
 	})
 	return func() ([]*quarryv1.Order, bool) {
-		for i := range page {
-			page[i] = proto.CloneOf(page[i])
+		for i, o := range page {
+			page[i] = &quarryv1.Order{}
+			o.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+				page[i].ProtoReflect().Set(field, value)
+				return true
+			})
 			page[i].Detail = waits[i]
 		}
 		return page, more
@@ -381,17 +386,18 @@ func (t *Table) OfRegion(id uint64) (o *quarryv1.Order, found bool) {
 
 // Sections are the table's part of a snapshot.
 func (t *Table) Sections() []rules.Section {
-	return []rules.Section{{Number: 42, Save: t.saveOrders, Load: t.loadOrders}}
+	return []rules.Section{{Number: 42, Stream: t.captureOrders, Load: t.loadOrders}}
 }
 
-func (t *Table) saveOrders() []byte {
-	buf := wire.AppendUints(nil, t.LastID, t.EndCount, uint64(len(t.ended)))
-	for _, encoded := range t.ended {
-		buf = wire.AppendBytes(buf, encoded)
+func (t *Table) captureOrders() rules.Content {
+	lastID, endCount, ended, pending := t.LastID, t.EndCount, t.ended, t.pending.Values()
+	return func(e *rules.Encoder) {
+		e.Uints(lastID, endCount, uint64(len(ended)))
+		for _, encoded := range ended {
+			e.Bytes(encoded)
+		}
+		rules.WriteRecords(e, pending)
 	}
-	// Their text was decoded from the log.
-	buf, _ = rules.AppendRecords(buf, t.pending.Values())
-	return buf
 }
 
 func (t *Table) loadOrders(d *wire.Decoder) {

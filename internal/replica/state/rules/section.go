@@ -6,7 +6,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-// Section is a numbered part of a snapshot. Sections are written in order of number, those with Capture last, and are
+// Section is a numbered part of a snapshot. Sections are written in order of number, those with Capture or Last after the others, and are
 // loaded in that order, after the lists of stores, feed servers and subscriptions.
 type Section struct {
 	Number uint64
@@ -16,7 +16,10 @@ type Section struct {
 	Save func() []byte
 	// Capture stands in for Save if that would take too long. What it returns is called while applying goes on.
 	Capture func() func() []byte
-	Load    func(d *wire.Decoder)
+	// Stream stands in for Capture if the section can be too large to build in memory.
+	Stream func() Content
+	Last   bool
+	Load   func(d *wire.Decoder)
 }
 
 // Message is a pointer to the protobuf message T.

@@ -189,15 +189,14 @@ func (t *Table) Page(store uint64, index int) func(cluster uint64) *quarryv1.Get
 	}
 }
 
-func (p parts) appendTo(buf []byte) []byte {
-	buf = wire.AppendUints(buf, uint64(len(p)))
+func (p parts) write(e *rules.Encoder) {
+	e.Uints(uint64(len(p)))
 	for _, store := range slices.Sorted(maps.Keys(p)) {
-		buf = wire.AppendUints(buf, store, uint64(len(p[store])))
+		e.Uints(store, uint64(len(p[store])))
 		for _, page := range p[store] {
-			buf = wire.AppendBytes(buf, page)
+			e.Bytes(page)
 		}
 	}
-	return buf
 }
 
 func loadParts(d *wire.Decoder) parts {
@@ -209,15 +208,17 @@ func loadParts(d *wire.Decoder) parts {
 	return p
 }
 
-func (f *draft) appendTo(buf []byte) []byte {
-	return f.parts.appendTo(wire.AppendUints(buf, f.id, f.pieces))
+func (f *draft) write(e *rules.Encoder) {
+	e.Uints(f.id, f.pieces)
+	f.parts.write(e)
 }
 
 func (f *draft) load(d *wire.Decoder) { f.id, f.pieces, f.parts = d.Uint(), d.Uint(), loadParts(d) }
 
-func (c *committed) appendTo(buf []byte) []byte {
-	buf = wire.AppendUints(buf, c.generation, c.firstID, uint64(c.lostBefore), rules.Bit(c.hasClaims))
-	return c.parts.appendTo(appendIDs(buf, c.roster))
+func (c *committed) write(e *rules.Encoder) {
+	e.Uints(c.generation, c.firstID, uint64(c.lostBefore), rules.Bit(c.hasClaims))
+	e.Raw(appendIDs(nil, c.roster))
+	c.parts.write(e)
 }
 
 func (c *committed) load(d *wire.Decoder) {

@@ -249,7 +249,7 @@ func (t *Table) Refused() []uint64 {
 // Sections are the table's part of a snapshot.
 func (t *Table) Sections() []rules.Section {
 	return []rules.Section{
-		{Number: 150, Capture: t.capture, Load: t.load},
+		{Number: 150, Stream: t.capture, Last: true, Load: t.load},
 		{Number: 157, Save: t.saveLosses, Load: t.loadLosses},
 	}
 }
@@ -269,14 +269,18 @@ func (t *Table) loadLosses(d *wire.Decoder) {
 	}
 }
 
-func (t *Table) capture() func() []byte {
+func (t *Table) capture() rules.Content {
 	head := wire.AppendUints(nil, t.number, rules.Bit(t.ended), uint64(t.deadline), rules.Bit(t.restored), t.givenUp)
 	head = appendIDs(appendIDs(head, t.Unable()), slices.Sorted(maps.Keys(t.stranded)))
 	head = appendIDs(head, slices.Sorted(maps.Keys(t.refused)))
 	// Pages are only ever added to the end of a list.
 	draft, plan := t.draft, t.plan
 	draft.parts = maps.Clone(draft.parts)
-	return func() []byte { return plan.appendTo(draft.appendTo(head)) }
+	return func(e *rules.Encoder) {
+		e.Raw(head)
+		draft.write(e)
+		plan.write(e)
+	}
 }
 
 func (t *Table) load(d *wire.Decoder) {

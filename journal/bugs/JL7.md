@@ -1,0 +1,22 @@
+# JL7: orders at their limit took replicas past 2 GiB
+
+**Found by** a model acting as a tester, on the programs of v0.8.0.
+
+**How it showed.** With 4,096 pending splits of 64 KiB each and two backups, replicas of a tiny map took 2,142 to 2,235 MiB, and the leader changed.
+
+**Cause.** The orders' section was encoded between two entries, into one growing buffer, and copied three times on its way to the file. The collector then allowed as much garbage again.
+
+**Fix.** The tables are measured and then written straight to the file, in the same bytes as before. Orders and a survey's plan, which can each take 512 MiB, are only referred to. Loading reads the tables into one buffer of their length.
+Listing orders no longer copies their keys: a page of 1 MiB used to copy 64. A heap of over 320 MiB that is mostly keys gets a quarter of that for garbage, on followers too.
+
+A limit on all orders' bytes would have been simpler, but would refuse what the manual allows.
+
+**Cost.** Each large table is walked three times for a snapshot, beside the goroutine that applies.
+
+**Test.** `TestLargeTablesAreNotCopiedForASnapshot`, `TestListingOrdersCopiesNoKeys`.
+
+## A partial snapshot loaded
+
+A model that reviewed v0.8.0 read this, and it was so. A snapshot with a right checksum that lacked a section loaded without it, and one whose map was cut short had replaced the tables by then.
+Only a fault in the writer could make either. From format 6 on, a missing section is refused, and nothing is replaced until all has been read.
+The tests are `TestASnapshotThatLacksASectionIsRefused` and `TestASnapshotWhoseMapIsCutShortReplacesNothing`.
