@@ -54,6 +54,7 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		}
 	}
 	limitCores()
+	cmd.partOfCluster = true
 	return cmd.withClient(env, func(c *client.Client) error {
 		host := hosted.New(c, budget.Hosted())
 		feed, err := server.Listen(server.Config{

@@ -46,6 +46,8 @@ type clusterFlags struct {
 	Timeout time.Duration `default:"10s" positive:"" help:"How long to keep trying each call. Unless it is given, endpoints that all refuse connections fail at once."`
 	// only, unless 0, is the one cluster that the command may talk to.
 	only uint64
+	// partOfCluster is for a server whose reads others wait for.
+	partOfCluster bool
 }
 
 // connect returns a client, which the caller must close.
@@ -55,7 +57,7 @@ func (f *clusterFlags) connect(env *Env) (*client.Client, error) {
 			return nil, err
 		}
 	}
-	return connect(env, client.Config{Endpoints: f.Endpoints, Timeout: f.Timeout, ClusterID: f.only})
+	return connect(env, client.Config{Endpoints: f.Endpoints, Timeout: f.Timeout, ClusterID: f.only, PartOfCluster: f.partOfCluster})
 }
 
 func connect(env *Env, config client.Config) (*client.Client, error) {

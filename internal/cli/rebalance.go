@@ -60,6 +60,7 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 	}
 	options := planner.Options{Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: trimmed(cmd.Spread), SaveDefault: cmd.Apply, Given: new(cmd.settings())}
 	env.patient = env.patient || cmd.KeepRunning
+	cmd.partOfCluster = true
 	return cmd.withClient(env, func(c *client.Client) error {
 		if cmd.KeepRunning {
 			return planner.Run(ctx, c, options, env.Logger)

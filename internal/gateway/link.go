@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -42,9 +41,8 @@ type link struct {
 	// The first have a caller that does nothing until then. The others are written by another goroutine, so that the loop
 	// goes on reading reports: writing takes twice as long, and every store pings once its reports are late.
 	answered, aside []framedserver.Replier
-	turns           turns
-	// reads is nil, or a second link to the same replica, for lookups. paired says that keepReads has been started.
-	reads  atomic.Pointer[link]
+	// turns has the other links to the same replica, for lookups. paired says that keepReads has been started.
+	turns  *turns
 	paired bool
 
 	// The counts are of what the replica has not answered: on conn, in long batches, and by store.
@@ -61,7 +59,9 @@ type link struct {
 
 // request is a client's request on its way.
 type request struct {
+	// link counts it, and carries it unless it has a window.
 	link    *link
+	window  *window
 	session *session
 	to      framedserver.Replier
 	op      wire.Op
@@ -127,7 +127,8 @@ func dialLink(ctx context.Context, address string, config Config) *link {
 }
 
 func dialTarget(ctx context.Context, to framed.Target, config Config) *link {
-	l := &link{stores: map[uint64]int{}, turns: turns{waiting: map[*session][]heldLookup{}}}
+	l := &link{stores: map[uint64]int{}}
+	l.turns = newTurns(l)
 	l.afterSweep, l.overdue = poll.Main.NewTimer(l.write), poll.Main.NewTimer(func() {
 		l.mu.Lock()
 		l.awaited = 0
@@ -175,6 +176,11 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 	l := r.link
 	l.mu.Lock()
 	l.count(r, -1)
+	if r.window != nil {
+		l.mu.Unlock()
+		l = r.window.link
+		l.mu.Lock()
+	}
 	if l.awaited != 0 && r.message >= l.awaited {
 		l.awaited = 0
 		l.overdue.Stop()
@@ -188,9 +194,7 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 		r.session.reports.answered()
 	}
 	if r.op == wire.OpLookup {
-		for _, next := range l.turns.answered(r) {
-			l.send(next.request, next.body)
-		}
+		sendAll(r.link.turns.answered(r))
 	}
 	if r.hangUp != nil {
 		r.hangUp()

@@ -1,5 +1,5 @@
 // Package gateway carries many clients' reports, allocations and small lookups to each replica on
-// two connections, so that the packets a replica handles grow with the gateways and not the clients.
+// a few connections, so that the packets a replica handles grow with the gateways and not the clients.
 //
 // A gateway keeps nothing and decides nothing. It forwards each request to the replica that the
 // client named, and returns that replica's answer, so no promise depends on it. Clients learn of

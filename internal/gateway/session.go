@@ -100,8 +100,8 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	}
 	l := c.link
 	// A router's pings test the way that its lookups take.
-	if frame.Op == wire.OpLookup || frame.Op == wire.OpStatus && !c.conn.Writes {
-		l = l.forReads()
+	if frame.Op == wire.OpStatus && !c.conn.Writes {
+		l = l.turns.first()
 	}
 	r := &request{link: l, session: c, to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store, cluster: c.replica.cluster}
 	if err := l.admit(r); err != nil {
@@ -112,10 +112,13 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	if r.op != wire.OpStatus && r.op != wire.OpTrip {
 		c.server.requests.Add(1)
 	}
-	if r.op == wire.OpReport {
+	switch {
+	case r.op == wire.OpReport:
 		c.reports.send(ctx, r, frame.Body)
-	} else if r.op != wire.OpLookup || !l.turns.hold(r, frame.Body) {
+	case r.op != wire.OpLookup:
 		l.send(r, frame.Body)
+	case !l.turns.hold(r, frame.Body):
+		r.window.link.send(r, frame.Body)
 	}
 }
 

@@ -49,6 +49,9 @@ func (s *Server) registerGRPC() {
 				ctx := security.AsPrincipal(stream.Context(), op.method)
 				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: wake.NewSignal()}
 				x.caller = s.newCaller(ctx, over, port.ClientOf(stream.Context()))
+				if security.PeerOf(stream.Context()).PartOfCluster(metadata.ValueFromIncomingContext(ctx, wire.OwnHeader) != nil) {
+					x.Client.ServeCluster()
+				}
 				defer x.writeOff()
 				err := x.serve(ctx, op, x)
 				stream.SetTrailer(metadata.Pairs(wire.PositionTrailer, strconv.FormatUint(s.state.Map.Position(), 10)))

@@ -37,6 +37,8 @@ type session struct {
 	sender writing.Sender
 	// writer says that the budget knows the connection for a store's or a gateway's.
 	writer bool
+	// greeted says that the budget has been told whether it is the cluster's own.
+	greeted bool
 	// introduced says that a gateway's last announcement was answered with this replica's ID.
 	introduced bool
 	calls      atomic.Int32
@@ -73,6 +75,10 @@ func (c *session) Handle(ctx context.Context, frame wire.Frame, ticket framedser
 		c.writer = true
 		c.Client.Writes()
 	}
+	if !c.greeted && c.conn.Caller.PartOfCluster(c.conn.PartOfCluster) {
+		c.Client.ServeCluster()
+	}
+	c.greeted = true
 	switch err := c.start(ctx, frame, ticket); {
 	case err == nil:
 	case c.writer:

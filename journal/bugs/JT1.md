@@ -11,3 +11,5 @@
 **Test.** `TestATenantLeavesEachFeedServerMemoryForOthersThoughItComesThroughAnother`.
 
 **Cost.** One tenant can have half of what a server's memory allows, and any other certificate fifteen sixteenths.
+
+**Reads** on a replica went by connection too, and [now go by holder](../requests/shares-of-reads.md): `TestATenantGainsNoTurnsByOpeningMoreConnections`.

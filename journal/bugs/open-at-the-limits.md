@@ -15,8 +15,6 @@
 | JL5 | Each store may take 16 MiB for claims and wanted ranges, and nothing bounds the sum |
 | JL6 | Every region past version 2²³ gets the highest rank, whatever its term |
 | JL8 | The leader keeps every claim of a survey on the heap, with its keys |
-| JV1a | A gateway carries one window of lookups for each round trip |
-| JV1b | A feed server's lookups go through the same gateways as routers' |
 | JV2 | Only 256 refused ranges are remembered for an heir's next tick |
 | JM2 | A piece with short keys is priced too low to count as long work |
 | JC3 | The health check's deadline is fixed, while a read's follows the network |

@@ -22,8 +22,8 @@ One tenant took all of the feed servers' memory ([JT1](../bugs/JT1.md)) and all 
 | Named subscriptions, and their keys | The same | `TestOneTenantLeavesRoomForOthersSubscriptionsWithParts` |
 | The stores' history | `--max-hold`, now on every cluster | [KN13](../bugs/KN13.md) |
 | The queue of writes | Turns by host and holder, as before | Package `writing` |
-| A replica's cores for reads, and its room for long requests and answers | Turns by connection, with light ones first. Whoever stalls is closed | Package `budget` |
+| A replica's cores for reads, and its room for long requests and answers | [Turns by holder](../requests/shares-of-reads.md), with light connections first. Whoever stalls is closed | Package `budget` |
 | Permits, wide send buffers, pins and pages of history | Each is held for one write, or can be done without | Package `delivery` |
 | Lines about denials | Ten for each holder in 5 s | `TestEachServerLogsItsDenials` |
 
-Reads and permits go by connection or subscriber, so a tenant with many gets more turns. It slows the others, and shuts none out.
+Permits go by subscriber, so a tenant with many gets more turns. It slows the others, and shuts none out.

@@ -68,6 +68,9 @@ type Config struct {
 	Endpoints []string
 	// OnlyEndpoints stops the client from also using the other replicas, and the gateways, that it learns of.
 	OnlyEndpoints bool
+	// PartOfCluster is for a store, feed server or planner, whose reads must not wait behind routers'. They keep off the
+	// gateways, as any client's do while it has a Reporter, and replicas keep a share for them. Under TLS the certificate decides that.
+	PartOfCluster bool
 	// ClusterID is the only cluster to talk to. If it is 0, that is the first cluster reached.
 	ClusterID uint64
 	// TLS is nil for plain TCP.
@@ -87,8 +90,8 @@ type Client struct {
 	grpc   grpcConns
 	writes writeIDs
 
-	lookups, sizes, largeLookups, scans *lane
-	ids, timestamps                     *allocator
+	lookups, ownLookups, sizes, largeLookups, scans *lane
+	ids, timestamps                                 *allocator
 	// reporters has those that are open, as its keys.
 	reporters sync.Map
 	// reporter is the one that shares its connection with the allocators.
@@ -118,7 +121,8 @@ func New(config Config) (*Client, error) {
 		return c.pool.newLane(c.life, kind)
 	}
 	c.lookups = newLane(laneKind{gateways: true, window: wire.ReadWindow, short: true})
-	c.sizes = newLane(laneKind{window: wire.ReadWindow, short: true})
+	direct := laneKind{window: wire.ReadWindow, short: true}
+	c.ownLookups, c.sizes = newLane(direct), newLane(direct)
 	large, writes := laneKind{apart: true, window: largeWindow}, laneKind{audience: leaderOnly, gateways: true, flush: c.rideOnReports}
 	c.largeLookups, c.scans = newLane(large), newLane(large)
 	c.ids, c.timestamps = newIDAllocator(newLane(writes)), newTimestampAllocator(newLane(writes))

@@ -78,6 +78,9 @@ type lane struct {
 	// waited for nothing but room in the window, while others were answered.
 	heardOn               *framed.Conn
 	heardAt, crowdedSince time.Time
+	// bypasses says that short reads go round the gateways, which they do until bypassUntil.
+	bypasses    bool
+	bypassUntil time.Time
 	// overtaken has answered nothing since a read of overtakenAt was answered elsewhere. Until it does, the rival gets the reads.
 	overtaken   *framed.Conn
 	overtakenAt time.Time
@@ -206,14 +209,25 @@ func (l *lane) route(now time.Time) (*view, *link, error) {
 
 // via leaves out a way's gateway, unless gateways carry this kind of call.
 func (l *lane) via(way topology.Way) topology.Way {
-	if !l.gateways {
+	if !l.gateways || l.bypasses {
 		way.Gateway = ""
 	}
 	return way
 }
 
+// bypass has short reads go straight to the replica for a while. So they never queue here, or are refused, for a gateway's sake.
+func (l *lane) bypass(now time.Time) {
+	if l.short {
+		l.bypasses, l.bypassUntil = true, now.Add(longestQueue)
+	}
+}
+
 // send sends the calls that wait, as far as there is room.
 func (l *lane) send(now time.Time) {
+	// With so much unanswered, its messages are full without a gateway, or the gateway is not keeping up.
+	if l.bypasses = now.Before(l.bypassUntil); l.weight >= fullWeight {
+		l.bypass(now)
+	}
 	if l.short && l.queuedWeight < fullWeight && l.last.hasLeft() {
 		return
 	}
@@ -354,6 +368,9 @@ func (l *lane) failedOn(conn *framed.Conn, err error, now time.Time) {
 	way := wayOf(conn.Target)
 	if l.retry.Pause(way, now) <= 0 && !errors.Is(err, ErrOverloaded) {
 		l.pool.doubt(way)
+	}
+	if way.Gateway != "" && errors.Is(err, ErrOverloaded) {
+		l.bypass(now)
 	}
 	l.retry.Failed(way, err, rand.Float64(), now)
 	l.noteFailure(err)

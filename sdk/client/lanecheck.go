@@ -64,6 +64,9 @@ func (l *lane) checkStall(oldest *call, now time.Time) {
 	}
 	if quiet > longestQueue/2 {
 		l.crowdedSince = time.Time{} // The queue is an outage's, and not overload.
+		if conn.Target.Gateway != "" {
+			l.bypass(now) // It may still answer pings.
+		}
 	}
 	l.pool.doubt(wayOf(conn.Target))
 	v, to, err := l.route(now)

@@ -85,10 +85,14 @@ func (c *Client) encodeLookup(queries []region.Query) (*lane, []byte) {
 		size += len(q.Key) + overhead
 	}
 	body := wire.AppendQueries(make([]byte, 0, size), queries)
-	if wire.SmallLookup(len(queries), len(body)) {
+	switch {
+	case !wire.SmallLookup(len(queries), len(body)):
+		return c.largeLookups, body
+	case c.config.PartOfCluster || c.reporter.Load() != nil:
+		return c.ownLookups, body
+	default:
 		return c.lookups, body
 	}
-	return c.largeLookups, body
 }
 
 func decodeSpans(list *wire.SpanList, body []byte, count int) ([]region.Span, error) {

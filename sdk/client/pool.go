@@ -151,6 +151,10 @@ func (p *pool) unlessStranger(address string, err error) error {
 	return refusal.Unavailable.Because("%s: %s", address, refusal.From(err).Cause)
 }
 
+func (p *pool) dialOptions() framed.Options {
+	return framed.Options{TLS: p.config.TLS, PartOfCluster: p.config.PartOfCluster}
+}
+
 // dialApart makes another connection on a link's way, which ends once the client is idle.
 // The link may have been dialled before the cluster was known.
 func (p *pool) dialApart(to *link) *framed.Conn {
@@ -161,7 +165,7 @@ func (p *pool) dialApart(to *link) *framed.Conn {
 	if to.apart == nil {
 		to.apart, to.closeApart = context.WithCancelCause(to.life)
 	}
-	return framed.Dial(to.apart, target, framed.Options{TLS: p.config.TLS})
+	return framed.Dial(to.apart, target, p.dialOptions())
 }
 
 // step gives the state an event, and carries out what follows. It calls back no exchange itself.
@@ -223,7 +227,7 @@ func (p *pool) connect(orders *topology.Orders) {
 	for _, target := range orders.Dial {
 		l := new(link)
 		l.life, l.close = context.WithCancelCause(p.life)
-		l.Conn = framed.Dial(l.life, target, framed.Options{TLS: p.config.TLS})
+		l.Conn = framed.Dial(l.life, target, p.dialOptions())
 		links[wayOf(target)] = l
 	}
 	for way, l := range p.links {

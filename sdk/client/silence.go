@@ -30,7 +30,7 @@ func (p *pool) probe(l *link, target framed.Target, ping *statusCall) {
 		return
 	}
 	began := time.Now()
-	fresh := framed.Dial(l.life, target, framed.Options{TLS: p.config.TLS})
+	fresh := framed.Dial(l.life, target, p.dialOptions())
 	_, err := fresh.Call(wire.OpStatus, nil)
 	fresh.Fail(ErrClosed)
 	// A replica that has just thawed gets as long again for the old one.

@@ -130,6 +130,9 @@ func (c *Client) callAt(ctx context.Context, replica framed.Target, try rpc) err
 	if replica.ClusterID != 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.ClusterHeader, strconv.FormatUint(replica.ClusterID, 10))
 	}
+	if c.config.PartOfCluster {
+		ctx = metadata.AppendToOutgoingContext(ctx, wire.OwnHeader, "1")
+	}
 	if err := try(ctx, conn); err != nil {
 		return refusal.From(err)
 	}

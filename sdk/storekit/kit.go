@@ -113,7 +113,7 @@ func (k *Kit) Start() error {
 
 func (k *Kit) start() (err error) {
 	p := k.process
-	if p.Client, err = client.New(client.Config{Endpoints: k.config.Endpoints, TLS: k.config.TLS}); err != nil {
+	if p.Client, err = client.New(client.Config{Endpoints: k.config.Endpoints, TLS: k.config.TLS, PartOfCluster: true}); err != nil {
 		return err
 	}
 	k.reporter = p.Client.NewReporter(client.ReporterConfig{OnAnswers: k.refusals.note})

@@ -2,7 +2,7 @@
 // descriptors, and divides that fairly among them. Writes never wait for it.
 //
 // Each connection is a Client. Each piece of read work, decoding and encoding included, is a Job, and
-// a few workers do the jobs in rounds, in turn by client. A client calls Admit before it receives a
+// a few workers do the jobs in rounds, in turn by party and client. A client calls Admit before it receives a
 // large request, and Owe for each answer until that has been written. One that holds memory and makes
 // no progress is disconnected once others need the memory. The owner runs Run, and calls SetShares as
 // its write load changes.
@@ -64,6 +64,7 @@ func New(limits Limits, work func([]*Job)) *Budget {
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
 	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes
+	b.lanes[small].parties, b.lanes[large].parties = parties{}, parties{}
 	return b
 }
 

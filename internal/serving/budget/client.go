@@ -34,6 +34,7 @@ type Client struct {
 	openBytes, requestBytes, answerBytes int
 	// tenant is 0 for any other caller.
 	tenant fairshare.Claimant
+	party  party
 	// moved is when the client last made progress with the memory that it holds.
 	moved time.Time
 }
@@ -80,11 +81,11 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	}
 }
 
-// Claim says whose the connection is. When room must be made, a tenant's connections count together.
+// Claim says whose the connection is, and so whose share its jobs take. When room must be made, a tenant's connections count together.
 func (c *Client) Claim(claimant fairshare.Claimant) {
-	if claimant.IsTenant() {
-		c.budget.mu.Lock()
-		defer c.budget.mu.Unlock()
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	if c.party = (party{holder: claimant}); claimant.IsTenant() {
 		c.tenant = claimant
 	}
 }

@@ -42,6 +42,7 @@ type lane struct {
 	virtualTime time.Duration
 	// light holds the clients with jobs that go first, and heavy the others.
 	light, heavy queues
+	parties      parties
 }
 
 func (l *lane) clients() int { return len(l.light) + len(l.heavy) }
@@ -133,7 +134,7 @@ func (b *Budget) runRound(l *lane, r *round) {
 	b.mu.Lock()
 
 	for _, c := range r.charges {
-		c.queue.used += used*time.Duration(c.weight)/time.Duration(weight) + c.outside
+		c.queue.used += l.parties.price(c.queue, used*time.Duration(c.weight)/time.Duration(weight)+c.outside)
 		c.queue.credit -= c.outside
 		c.queue.place()
 		total += time.Duration(price) * c.outside

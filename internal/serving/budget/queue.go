@@ -18,6 +18,8 @@ type queue struct {
 	client *Client
 	lane   *lane
 	jobs   []*Job
+	// party is the client's, as of when it last had no jobs.
+	party party
 	// used is the virtual time at which the client's last job ended.
 	used time.Duration
 	// credit, as of creditAt, falls while the client has jobs waiting and rises while it has none. Work
@@ -40,6 +42,11 @@ func (q *queue) count(job *Job, sign int, now time.Time) {
 		passed = -passed
 	}
 	q.credit, q.creditAt = min(max(q.credit+passed, -mostCredit), mostCredit), now
+	if sign > 0 && len(q.jobs) == 0 {
+		q.lane.parties.enter(q)
+	} else if sign < 0 && len(q.jobs) == 1 {
+		q.lane.parties.leave(q)
+	}
 	q.lane.jobs += sign
 	q.lane.weight += sign * job.weight()
 	if job.Bytes > 0 {

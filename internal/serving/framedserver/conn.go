@@ -60,6 +60,8 @@ type Conn struct {
 	Sender
 	// ClusterID and ReplicaID are whom the client means to reach.
 	ClusterID, ReplicaID uint64
+	// PartOfCluster is the client's own word that it is.
+	PartOfCluster bool
 	// Writes says that it has carried a write.
 	Writes bool
 
@@ -236,6 +238,7 @@ func (c *Conn) handleNext(ctx context.Context, h Handler) error {
 	if frame.Op == wire.OpHello {
 		d := wire.Decode(frame.Body)
 		c.ClusterID, c.ReplicaID = d.Uint(), d.Uint()
+		c.PartOfCluster = d.More() && d.Uint() == 1
 		return nil
 	}
 	ticket := Ticket{ID: frame.ID, op: frame.Op, kind: kindOf(frame.Op), weight: int32(wire.ReadWeight(len(frame.Body)))}

@@ -39,6 +39,10 @@ func ClearlySlower(wait, other time.Duration) bool { return wait > 2*other+margi
 
 // Chooser holds what one client has seen of its ways. It is not safe for concurrent use.
 type Chooser[W comparable] struct {
+	// Alternates has a rival that did not win give the next race to another, in case both ways share the trouble.
+	Alternates bool
+	fruitless  W
+
 	random  *rand.Rand
 	records map[W]*record
 	race    race[W]
@@ -133,6 +137,9 @@ func (c *Chooser[W]) pick(ways []W, now time.Time) (plan Plan[W], retry bool) {
 	first := max(slices.IndexFunc(ways, c.welcome), 0)
 	plan.Use, plan.Rival = ways[first], ways[first]
 	if others := slices.Delete(slices.Clone(ways), first, first+1); len(others) > 0 {
+		if c.Alternates && len(others) > 1 {
+			others = slices.DeleteFunc(others, func(way W) bool { return way == c.fruitless })
+		}
 		plan.Rival = others[max(slices.IndexFunc(others, c.welcome), 0)]
 	}
 	for _, way := range ways[:first] {
@@ -173,7 +180,7 @@ func (c *Chooser[W]) judge(now time.Time) {
 		}
 	}
 	if !lost && !c.race.retry {
-		c.paidAt = later(c.paidAt, now).Add(racePeriod)
+		c.paidAt, c.fruitless = later(c.paidAt, now).Add(racePeriod), c.race.ways[rival]
 	}
 }
 

@@ -91,9 +91,22 @@ func (s *State) waysTo(replicas []*path, gateways bool, now time.Time) []Way {
 	return ways
 }
 
+// withDirectWay adds one without a gateway, after the first two, so that reads go round gateways that are all slow.
+func withDirectWay(ways []Way) []Way {
+	if slices.ContainsFunc(ways, func(way Way) bool { return way.Gateway == "" }) {
+		return ways
+	}
+	second := min(1, len(ways)-1)
+	return slices.Insert(ways, second+1, Way{Address: ways[second].Address})
+}
+
 // pick returns the quickest way to one of replicas.
 func (s *State) pick(c *contest, replicas []*path, gateways bool, now time.Time) Choice {
-	c.plan = c.Step(s.waysTo(replicas, gateways, now), now)
+	ways := s.waysTo(replicas, gateways, now)
+	if c.Alternates = c == &s.reads && ways[0].Gateway != ""; c.Alternates {
+		ways = withDirectWay(ways)
+	}
+	c.plan = c.Step(ways, now)
 	s.try(c.plan.Use)
 	if c.plan.Race != 0 || !c.dialAt.IsZero() && !now.Before(c.dialAt) {
 		c.dialAt = time.Time{}

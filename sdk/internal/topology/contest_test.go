@@ -120,3 +120,21 @@ func TestAGatewayThatFreezesAgainAfterItsTrialIsLeftAsSoon(t *testing.T) {
 		w.run(time.Minute, nil)
 	}
 }
+
+func TestReadsGoRoundGatewaysThatAreAllSlowAndComeBack(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newWorld(Config{Endpoints: []string{"r1"}, Seed: seed}, 1+2*int(seed%3), 2+int(seed/3))
+		w.run(time.Second, nil)
+		setSlow := func(slow bool) {
+			for _, gateway := range w.gateways {
+				w.servers[gateway].slow = slow
+			}
+		}
+		setSlow(true)
+		w.run(10*time.Second, nil)
+		w.run(time.Minute, func() { require.Empty(t, w.orders.Reader.Gateway, "seed %d", seed) })
+		setSlow(false)
+		w.run(5*time.Minute, nil)
+		require.NotEmpty(t, w.orders.Reader.Gateway, "seed %d", seed)
+	}
+}

@@ -45,6 +45,8 @@ func (t Target) String() string {
 type Options struct {
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
+	// PartOfCluster says that the caller is a store, feed server or planner.
+	PartOfCluster bool
 	// AfterAnswers, if set, is called after the answers that arrived together, in place of Flush.
 	AfterAnswers func()
 }
@@ -93,7 +95,11 @@ func Patience(length int) time.Duration { return 2*time.Second + SendingTime(len
 func Dial(life context.Context, to Target, options Options) *Conn {
 	ctx, cancel := context.WithCancel(life)
 	c := &Conn{Target: to, options: options, cancel: cancel, pending: map[uint32]Exchange{}}
-	c.out = wire.AppendFrame(nil, 0, wire.OpHello, wire.AppendUints(nil, to.ClusterID, to.ID))
+	hello := wire.AppendUints(nil, to.ClusterID, to.ID)
+	if options.PartOfCluster {
+		hello = wire.AppendUints(hello, 1)
+	}
+	c.out = wire.AppendFrame(nil, 0, wire.OpHello, hello)
 	go func() {
 		err := c.run(ctx)
 		if life.Err() != nil {

@@ -28,6 +28,9 @@ const GatewayProtocol = "QMG1"
 // ClusterHeader is the gRPC metadata in which a client names its cluster, in decimal.
 const ClusterHeader = "quarry-cluster-id"
 
+// OwnHeader is the gRPC metadata whose presence says what OpHello's third number does: that the client is part of the cluster.
+const OwnHeader = "quarry-part-of-cluster"
+
 // Op says what a frame holds. An answer has the ID of its request, and is OpDone or OpRefused.
 type Op uint8
 
@@ -35,7 +38,7 @@ type Op uint8
 const (
 	OpRefused     Op = iota // none; a reason byte and the cause
 	OpDone                  // none; as its request says below
-	OpHello                 // the cluster's ID and the replica's, or 0 for either; never answered
+	OpHello                 // the cluster's ID and the replica's, or 0 for either, and then 1 if the client is part of the cluster; never answered
 	OpStatus                // empty, or a topology to wait for a change of and the highest position seen; a protobuf StatusResponse
 	OpReport                // reports; verdicts
 	OpIDs                   // a count; the first ID

@@ -1,0 +1,27 @@
+# Shares of reads: gateways, tenants and the cluster's own
+
+[JV1](../bugs/JV1.md) and the rest of [JT1](../bugs/JT1.md) had one cause: a share went to a connection, whoever and however many were behind it. The options that are not marked as run were weighed by argument.
+
+## A gateway's window
+
+| Option | Verdict |
+|---|---|
+| Eight links in place of one (run) | Answers the case, and moves the edge eightfold |
+| One link with a wider window | The replica still gives it one client's share, and a light client waits behind the whole window |
+| Tell the replica whose each lookup is | The fairest, but a new frame, and accounts on the replica that no connection's end frees |
+| **As many links as there are full windows** (run) | Each is what one direct client would have, so the replica needs no change. Links at most double in a round trip, so a frozen replica is not dialled over and over. The first is kept for light clients, and idle ones close within 20 s |
+
+## The direct way
+
+A gateway can still be slow or short of cores, so the client has the last word.
+
+- A client with half a window unanswered goes direct for a second. Either its messages are full without a gateway, or the gateway is behind. So it never refuses its own lookups for a gateway's sake. It does the same when a gateway refuses it, or has answered no lookup for half a second. The first try lacked that last rule, and a few lookups then waited a minute on gateways that answered only pings.
+- A rival that does not win a race gives the next to another, and one of the rivals is direct. Making the direct way the first rival was simpler, but one slow follower would then take half of all routers off the gateways.
+- The first try passed over rivals that were shunned, and so could race the direct way to a slow follower for good. An existing test caught that.
+- **Reports stay on gateways that are all slow.** A gateway holds a message for up to 8 ms by design, so the direct way would win races on a good day, and 6,000 stores would each gain by what ruins all of them.
+
+## A replica's turns
+
+Turns stay in one heap. A connection's work is priced at the number of its party's connections that are waiting, which gives each party one share without a second level of queues. A party is a certificate's holder. The cluster's own connections are one party, whose work is divided by the number of the others, so it has half. Light connections still go first.
+
+Without TLS a client's own word makes it part of the cluster. With TLS its role does.
