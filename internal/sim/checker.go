@@ -276,7 +276,7 @@ func (c *checker) syncHosts(ctx context.Context) (marks []truth.Mark, err error)
 	err = ask(ctx, c, c.hosts, "Sync", func(h *process) any { return briefingFor(h.index) }, func(s *worker.Synced) {
 		addShares(s.Shares)
 		c.budget.listed += s.Listed
-		c.noteTakeover(s.LastTakeover)
+		c.record(func(result *report.Run) { result.AddTakeovers(s.Takeovers) })
 		c.takeHarvest(&s.Harvest)
 		marks, complete = append(marks, s.Marks...), min(complete, s.Complete)
 	})
@@ -296,14 +296,6 @@ func (c *checker) syncHosts(ctx context.Context) (marks []truth.Mark, err error)
 		c.judgeSample(&briefing.Samples[i], &shares[i])
 	}
 	return truth.MergeMarks(marks), err
-}
-
-func (c *checker) noteTakeover(at time.Duration) {
-	c.record(func(result *report.Run) {
-		if last := len(result.Takeovers) - 1; at > 0 && (last < 0 || at > result.Takeovers[last]) {
-			result.Takeovers = append(result.Takeovers, at)
-		}
-	})
 }
 
 // nextBriefing takes the samples whose turn has come, and moves the horizon up to those that are left.

@@ -139,7 +139,7 @@ func (d *director) play(ctx context.Context, index int, at time.Duration, beginn
 	var place int
 	d.record(func(result *report.Run) {
 		place = len(result.Events)
-		result.Events = append(result.Events, report.Event{Do: event.Do, Target: event.Target, AtS: float64(event.At), Hit: h.hit})
+		result.Events = append(result.Events, report.Event{Index: index, Do: event.Do, Target: event.Target, AtS: float64(event.At), Hit: h.hit})
 	})
 	var over <-chan time.Time
 	if event.For != nil {

@@ -58,6 +58,7 @@ func TestTroubleStaysInItsOwnRange(t *testing.T) {
 			require.NotZero(t, outcome.Checked[measure.CheckedChanges], said)
 			if name == "stores are taken over and come back" {
 				require.Positive(t, outcome.Events[0].LastTakeoverS, said)
+				require.LessOrEqual(t, outcome.Events[0].TakeoversLateS, outcome.Events[0].LastTakeoverS, said)
 			}
 		})
 	}

@@ -24,8 +24,8 @@ type Run struct {
 	Sheet    *measure.Sheet
 	// Silences are the periods without an acknowledgement, and Quiesces those with nothing to acknowledge.
 	Silences, Quiesces []measure.Period
-	// Takeovers has, in order, the last that had ended by each round of checks.
-	Takeovers []time.Duration
+	// Takeovers are by the Index of their event.
+	Takeovers map[int]measure.Takeovers
 	// Strains has, by step, the worst of the seconds that it touches. Stolen is the sum of the load's seconds.
 	Strains map[int]Strain
 	Stolen  time.Duration
@@ -79,6 +79,7 @@ func (r *Run) Report() *Report {
 	report.Stages = stagesOf(r.StrainBySecond)
 	report.Setup, report.Path, report.Workers = list(r.Setup), r.path(), compareWorkers(r.Processes)
 	r.addLoad(report)
+	report.Notes = append(slices.Clip(report.Notes), lateTakeovers(report.Events)...)
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {
 		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the simulator's own p99 lateness was %.2f ms, past %v", late, maxLateness))
 	}
@@ -216,12 +217,8 @@ func (r *Run) events() []Event {
 			}
 		}
 		events[i].AckPauseMS = Millis(r.longestSilence(period))
-		for _, takeover := range r.Takeovers {
-			// Those of the last event may outlast the load.
-			if event.Target == workload.TargetStores && period.From <= takeover && (takeover <= period.To || period.To == r.Schedule.Load.To) {
-				events[i].LastTakeoverS = Seconds(takeover - period.From)
-			}
-		}
+		takeovers := r.Takeovers[event.Index]
+		events[i].LastTakeoverS, events[i].TakeoversLateS = Seconds(takeovers.Last), Seconds(takeovers.Late)
 	}
 	return events
 }

@@ -105,6 +105,8 @@ type LoadStep struct {
 
 // Event is an event of the workload that took place.
 type Event struct {
+	// Index is its place in the workload.
+	Index  int     `json:"-"`
 	Do     string  `json:"do"`
 	Target string  `json:"target"`
 	AtS    float64 `json:"at_s"`
@@ -112,8 +114,10 @@ type Event struct {
 	Hit string `json:"hit"`
 	// AckPauseMS is the longest time without an acknowledgement from this event to the next.
 	AckPauseMS float64 `json:"ack_pause_ms"`
-	// LastTakeoverS is how long after it a stopped store last lost a region, up to the next event.
+	// LastTakeoverS is how long after it a store that it stopped last lost a region.
 	LastTakeoverS float64 `json:"last_takeover_s,omitzero"`
+	// TakeoversLateS is the longest that the simulator took with one of those, from when it was due.
+	TakeoversLateS float64 `json:"takeovers_late_s,omitzero"`
 	// ReplicaReturnS is how long the replicas that it killed took to serve again, once restarted.
 	ReplicaReturnS float64 `json:"replica_return_s,omitzero"`
 }

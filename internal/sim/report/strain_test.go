@@ -34,13 +34,15 @@ func TestAPhaseSaysWhenHalfMostAndAllHadFinished(t *testing.T) {
 	require.Equal(t, Spread{Of: 20, Median: 10, P90: 18, Worst: 20, Who: "host-20"}, NewPhase("", took, nil).FinishedS)
 }
 
-func TestAnEventsLastTakeoverMayOutlastTheLoad(t *testing.T) {
+func TestAnEventsLastTakeoverMayOutlastTheNextEventAndTheLoad(t *testing.T) {
 	r := Run{
-		Schedule:  &measure.Schedule{Load: measure.Period{To: 6 * time.Second}},
-		Events:    []Event{{Target: "stores", AtS: 1}, {Target: "leader", AtS: 3}, {Target: "stores", AtS: 4}},
-		Takeovers: []time.Duration{2 * time.Second, 9 * time.Second},
+		Schedule: &measure.Schedule{Load: measure.Period{To: 6 * time.Second}},
+		Events:   []Event{{Target: "stores", AtS: 1}, {Index: 1, Target: "leader", AtS: 3}, {Index: 2, Target: "stores", AtS: 4}},
 	}
-	for i, want := range []float64{1, 0, 5} {
+	r.AddTakeovers(map[int]measure.Takeovers{0: {Last: 4 * time.Second}, 2: {Last: 5 * time.Second, Late: 2 * time.Second}})
+	r.AddTakeovers(map[int]measure.Takeovers{0: {Last: time.Second, Late: lateTakeover}})
+	for i, want := range []float64{4, 0, 5} {
 		require.InDelta(t, want, r.events()[i].LastTakeoverS, 0, i)
 	}
+	require.Equal(t, []string{"the simulator's own takeovers were up to 2.0 s late after the event at 4 s, and feeds had to wait for them"}, lateTakeovers(r.events()))
 }

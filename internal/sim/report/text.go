@@ -31,10 +31,10 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "\nSurge: %s reports a second were offered and %s saved, against %s at best\n", Figure(s.OfferedPerS), Figure(s.SavedPerS), Figure(s.BestPerS))
 	}
 	if len(r.Events) > 0 {
-		fmt.Fprintln(w, "\nAT S\tEVENT\tACK PAUSE MS")
+		fmt.Fprintln(w, "\nAT S\tEVENT\tACK PAUSE MS\tLAST TAKEOVER S")
 	}
 	for _, e := range r.Events {
-		fmt.Fprintf(w, "%s\t%s %s (%s)\t%s\n", Figure(e.AtS), e.Do, e.Target, e.Hit, Figure(e.AckPauseMS))
+		fmt.Fprintf(w, "%s\t%s %s (%s)\t%s\t%s\n", Figure(e.AtS), e.Do, e.Target, e.Hit, Figure(e.AckPauseMS), Figure(e.LastTakeoverS))
 	}
 	r.writeAbusers(w)
 	r.writeTime(w)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
@@ -75,8 +76,19 @@ func (h *Host) Surge(factor float64) (undo func()) {
 // StopStores kills or pauses those of the stores that are on this host. A killed store loses its
 // connections and its unanswered reports. A paused one keeps both, and does nothing new. With a
 // takeover, each of their regions goes to a live store after a time drawn from it, in milliseconds.
-func (h *Host) StopStores(ids []uint64, pause bool, takeover *workload.Dist) {
-	h.run.lockedInTurn(func() { h.faults.stopStores(ids, pause, takeover) })
+// It returns a function that says how those have gone so far.
+func (h *Host) StopStores(ids []uint64, pause bool, takeover *workload.Dist) func() measure.Takeovers {
+	var planned *takeovers
+	if takeover != nil {
+		planned = &takeovers{delay: takeover, began: time.Now()}
+	}
+	h.run.lockedInTurn(func() { h.faults.stopStores(ids, pause, planned) })
+	return func() (done measure.Takeovers) {
+		if planned != nil {
+			h.run.locked(func() { done = planned.done })
+		}
+		return done
+	}
 }
 
 // ReturnStores undoes one StopStores. A store that comes back sends its outdated reports over one
@@ -108,12 +120,6 @@ func (h *Host) Regions(visit func(*region.Report)) {
 
 // LastCommit returns a timestamp that none of the host's committed writes is later than.
 func (h *Host) LastCommit() region.Timestamp { return region.Timestamp(h.batches.newestVersion.Load()) }
-
-// LastTakeover returns when a stopped store last lost a region, or the zero time.
-func (h *Host) LastTakeover() (at time.Time) {
-	h.run.locked(func() { at = h.faults.lastTakeover })
-	return at
-}
 
 // Work returns the counts of each of the workload's load entries.
 func (h *Host) Work() (work []Work) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/storehost/schedule"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -14,13 +15,20 @@ import (
 // takeoverBackoff is the wait before a takeover that could not be made is tried again.
 const takeoverBackoff = 50 * time.Millisecond
 
+// takeovers are those of one fault. Each is due after a delay, in milliseconds.
+type takeovers struct {
+	delay *workload.Dist
+	began time.Time
+	done  measure.Takeovers
+}
+
 // outage is one stretch of time that a store spends killed or paused.
 type outage struct {
 	// faults counts the overlapping faults that keep the store stopped.
 	faults int
 	killed bool
-	// takeover is that of the last such fault to have one.
-	takeover *workload.Dist
+	// takeovers are those of the last such fault to have any.
+	takeovers *takeovers
 	// lost holds the outdated report that the store will send for each region taken from it.
 	lost []region.Report
 }
@@ -36,12 +44,10 @@ type faults struct {
 	writes    *writeSet
 	feeds     *feeds
 	mover     *mover
-	// lastTakeover is when one last ended, or zero.
-	lastTakeover time.Time
 }
 
 // stopStores stops them all at once, and then goes through their regions between heartbeats.
-func (f *faults) stopStores(ids []uint64, pause bool, takeover *workload.Dist) {
+func (f *faults) stopStores(ids []uint64, pause bool, takeover *takeovers) {
 	now := time.Now()
 	for _, id := range ids {
 		f.stopStore(id, pause, takeover)
@@ -53,7 +59,7 @@ func (f *faults) stopStores(ids []uint64, pause bool, takeover *workload.Dist) {
 	}
 }
 
-func (f *faults) stopStore(id uint64, pause bool, takeover *workload.Dist) {
+func (f *faults) stopStore(id uint64, pause bool, takeover *takeovers) {
 	s := f.stores.byID[id]
 	if s == nil {
 		f.stores.remoteStoreFaults[id]++
@@ -64,7 +70,7 @@ func (f *faults) stopStore(id uint64, pause bool, takeover *workload.Dist) {
 	}
 	o := s.outage
 	o.faults++
-	o.takeover = cmp.Or(takeover, o.takeover)
+	o.takeovers = cmp.Or(takeover, o.takeovers)
 	if !pause && !o.killed {
 		o.killed = true
 		f.reporting.disconnect(s)
@@ -84,27 +90,38 @@ func (f *faults) inSteps(s *store, visit func(*table.Row)) {
 }
 
 // loseLeader notes that a region's leader is stopped, and schedules its takeover if there is to be one.
-func (f *faults) loseLeader(row *table.Row, takeover *workload.Dist, since time.Time) {
+func (f *faults) loseLeader(row *table.Row, takeover *takeovers, since time.Time) {
 	f.regions.markLeaderless(row, since)
 	if takeover != nil {
-		f.scheduleTakeover(takeover.Millis(f.rng)-time.Since(since), row, f.regions.leaderOf(row).outage, 0)
+		due := since.Add(takeover.delay.Millis(f.rng))
+		f.scheduleTakeover(time.Until(due), attempt{row: row, outage: f.regions.leaderOf(row).outage, of: takeover, due: due})
 	}
 }
 
+// attempt is the takeover of one region.
+type attempt struct {
+	row    *table.Row
+	outage *outage
+	of     *takeovers
+	due    time.Time
+	tries  int
+}
+
 // scheduleTakeover does nothing in the end if the row has been reused, or the outage is over.
-func (f *faults) scheduleTakeover(delay time.Duration, row *table.Row, o *outage, tries int) {
-	id := row.ID
+func (f *faults) scheduleTakeover(delay time.Duration, a attempt) {
+	id := a.row.ID
 	f.run.after(delay, func() {
-		if row.ID == id && f.regions.leaderOf(row).outage == o {
-			f.takeOver(row, o, tries)
+		if a.row.ID == id && f.regions.leaderOf(a.row).outage == a.outage {
+			f.takeOver(a)
 		}
 	})
 }
 
 // takeOver gives a stopped store's region to a live store, on this host if it has one.
-func (f *faults) takeOver(row *table.Row, o *outage, tries int) {
+func (f *faults) takeOver(a attempt) {
+	row := a.row
 	if row.State != table.Settled {
-		f.scheduleTakeover(takeoverBackoff, row, o, tries)
+		f.scheduleTakeover(takeoverBackoff, a)
 		return
 	}
 	to := f.stores.randomOther(row)
@@ -113,9 +130,10 @@ func (f *faults) takeOver(row *table.Row, o *outage, tries int) {
 	}
 	mv := moveTo(to).then(func(result moveResult) {
 		if result.err == nil {
-			f.lastTakeover = time.Now()
-		} else if tries < maxTries {
-			f.scheduleTakeover(takeoverBackoff, row, o, tries+1)
+			a.of.done.Add(measure.Takeovers{Last: time.Since(a.of.began), Late: time.Since(a.due)})
+		} else if a.tries < maxTries {
+			a.tries++
+			f.scheduleTakeover(takeoverBackoff, a)
 		}
 	})
 	mv.takeover = true

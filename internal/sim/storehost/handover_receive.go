@@ -14,7 +14,6 @@ import (
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
-	"quarry.example/quarry/server/internal/sim/workload"
 	"quarry.example/quarry/storefeed"
 )
 
@@ -31,7 +30,7 @@ type receiver struct {
 	feeds     *feeds
 	topology  *topology
 	// onStoppedLeader is called for a region that has had to go to a stopped store.
-	onStoppedLeader func(row *table.Row, takeover *workload.Dist, now time.Time)
+	onStoppedLeader func(row *table.Row, takeover *takeovers, now time.Time)
 
 	// receipts holds, by sending host, the numbers of the handovers taken, in order, so that a retry changes nothing.
 	receipts map[uint64]*simpb.SimReceipts
@@ -160,7 +159,7 @@ func (r *receiver) install(arriving *region.Region, request *simpb.SimArrival) (
 		r.reporting.announce(row)
 	}
 	if !to.live() {
-		r.onStoppedLeader(row, to.outage.takeover, time.Now())
+		r.onStoppedLeader(row, to.outage.takeovers, time.Now())
 	}
 	return merged
 }

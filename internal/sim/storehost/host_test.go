@@ -191,7 +191,7 @@ func TestTheEventLoopGoesOnWhileAStoreStopsAndReturns(t *testing.T) {
 			require.True(t, stepped, what)
 		})
 	}
-	requireAStepDuring("the stop", func() { h.faults.stopStores([]uint64{1}, true, new(workload.Fixed(0))) })
+	requireAStepDuring("the stop", func() { h.faults.stopStores([]uint64{1}, true, &takeovers{delay: new(workload.Fixed(0))}) })
 	c.until("the stopped store leads nothing", func() bool {
 		return !slices.ContainsFunc(c.regions(), func(r region.Region) bool { return r.Leader == 1 })
 	})

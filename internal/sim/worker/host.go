@@ -41,7 +41,9 @@ type Host struct {
 	spare  *ledger.Notes
 	work   []storehost.Work // as last told
 	events inForce
-	rounds int
+	// takeovers tells of those of each event that has stopped stores.
+	takeovers map[int]func() measure.Takeovers
+	rounds    int
 	// spacing is nil until the load begins.
 	spacing *spacing
 	// held says that the inbox is blocked.
@@ -216,7 +218,10 @@ func (h *Host) SetEvents(active []Active, _ *None) error {
 		case event.Do == workload.Surge:
 			return h.stores.Surge(event.Factor)
 		case event.Target == workload.TargetStores:
-			h.stores.StopStores(a.Stores, event.Do == workload.Pause, event.TakeoverMillis)
+			if h.takeovers == nil {
+				h.takeovers = map[int]func() measure.Takeovers{}
+			}
+			h.takeovers[a.Index] = h.stores.StopStores(a.Stores, event.Do == workload.Pause, event.TakeoverMillis)
 			return func() { h.stores.ReturnStores(a.Stores) }
 		case event.Target == workload.TargetHistory:
 			return h.stores.SlowHistory(a.Stores, event)
@@ -251,8 +256,8 @@ func (h *Host) Drain(patience time.Duration, d *Drained) (err error) {
 type Synced struct {
 	ledger.Harvest
 	Shares []ledger.Share
-	// LastTakeover is 0 before the first.
-	LastTakeover time.Duration
+	// Takeovers are by the index of their event.
+	Takeovers map[int]measure.Takeovers
 }
 
 // Sync brings the ledger and the coordinator up to date with each other.
@@ -264,8 +269,9 @@ func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
 	s.Harvest = h.ledger.Harvest()
 	if h.stores != nil {
 		s.Sheet.Merge(h.newWork(h.stores.Work()))
-		if at := h.stores.LastTakeover(); !at.IsZero() {
-			s.LastTakeover = h.clock.Of(at)
+		s.Takeovers = map[int]measure.Takeovers{}
+		for event, done := range h.takeovers {
+			s.Takeovers[event] = done()
 		}
 	}
 	if h.rounds++; (h.rounds+h.config.Index)%collectingRounds == 0 {
