@@ -1,7 +1,7 @@
 // Package fairshare divides what a server's callers have in common, so that no certificate's holder can take all of it.
 //
 // A tenant may hold as much as it leaves free. Any other holder, whose certificate may be a whole fleet's, may hold fifteen
-// times that. Nothing is set aside, and nothing is taken back.
+// times that. Nothing is set aside, and only the server itself may take what is not free.
 package fairshare
 
 import "sync"
@@ -65,6 +65,22 @@ func (a Account) TryAcquire(amount int64) bool {
 	p.free -= amount
 	p.held[a.claimant] += amount
 	return true
+}
+
+// Seize takes an amount, whether or not that is free. Nobody then acquires any until the Debt is repaid.
+func (a Account) Seize(amount int64) {
+	p := a.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free -= amount
+	p.held[a.claimant] += amount
+}
+
+// Debt returns how much more is held than there is. The pool's owner sees to it that holders give that back.
+func (p *Pool) Debt() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(-p.free, 0)
 }
 
 // Release gives back what the same holder has taken.
