@@ -44,7 +44,7 @@ type OpenWrite struct {
 
 // tenure is how keys were adopted.
 type tenure struct {
-	// rank is one more than theirs.
+	owned bool
 	rank  storewire.Rank
 	proof storewire.Proof
 }
@@ -58,7 +58,7 @@ func (s *Store) ownedIn(keys region.Range, ranked, promising bool) iter.Seq2[reg
 		run, last := keys, notOwned
 		for piece, t := range s.owned.Pieces(keys) {
 			if !ranked {
-				t.rank = min(t.rank, 1)
+				t.rank = storewire.Rank{}
 			}
 			if !promising {
 				t.proof = ""
@@ -90,7 +90,7 @@ func (s *Store) Adopt(handover Handover) error {
 			doubted.Set(hold)
 		}
 	}
-	how := tenure{storewire.RankOf(handover.Epoch, handover.Term) + 1, storewire.Proof(handover.Proof)}
+	how := tenure{true, storewire.RankOf(handover.Epoch, handover.Term), storewire.Proof(handover.Proof)}
 	return s.adopt(handover.Range, how, handover.Promised, open, doubted)
 }
 

@@ -146,9 +146,10 @@ func (c *scan) begin() error {
 		return errClosed
 	}
 	c.answer = storewire.Answer{Cursor: s.stream.head, Tick: s.tick, Covered: len(c.request.Ranges)}
-	c.answer.Abilities, c.answer.Promising = storewire.CanPromise|storewire.CanSum, c.attaches() && c.request.Through == storewire.WithPromises
+	c.answer.WholeRanks = c.attaches() && c.request.Through == storewire.WithWholeRanks
+	c.answer.Promising = c.answer.WholeRanks || c.attaches() && c.request.Through == storewire.WithPromises
 	c.answer.Ranked = c.answer.Promising || c.attaches() && c.request.Through == storewire.WithRanks
-	c.answer.Abilities |= s.unmapped.abilities()
+	c.answer.Abilities = storewire.CanPromise | storewire.CanSum | storewire.CanRankWhole | s.unmapped.abilities()
 	c.plan()
 	s.unmapped.passOn(c.request, c.planned, s.stream.ticks)
 	c.released = make([]atomic.Bool, len(c.planned))
@@ -167,7 +168,7 @@ func (c *scan) plan() {
 					c.stopAt(i, keys.Start)
 					return
 				}
-				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: t.rank - 1, Proof: t.proof})
+				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: t.rank, Proof: t.proof})
 				part := &c.planned[len(c.planned)-1]
 				if !c.sums() {
 					c.keyBytes += len(keys.Start) + len(keys.End)

@@ -209,7 +209,7 @@ func BenchmarkLargeTransaction(b *testing.B) {
 	b.Run("move", func(b *testing.B) {
 		for keys := keysOf("key01", "key09"); b.Loop(); {
 			_, open, _ := store.release(keys)
-			require.NoError(b, store.adopt(keys, tenure{rank: 1}, 0, open, holdtree.Tree{}))
+			require.NoError(b, store.adopt(keys, tenure{owned: true}, 0, open, holdtree.Tree{}))
 		}
 	})
 }

@@ -70,8 +70,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 // runSeed returns a checksum of all that stores and feed servers said to each other.
-func runSeed(t *testing.T, seed uint64) uint32 {
-	s := newStorm(t, seed)
+func runSeed(t *testing.T, seed uint64) uint32 { return newStorm(t, seed).run(seed) }
+
+func (s *storm) run(seed uint64) uint32 {
 	a := newAudience(s.world, seed)
 	for range 4 {
 		for range 1000 {
@@ -85,7 +86,7 @@ func runSeed(t *testing.T, seed uint64) uint32 {
 		a.settle()
 	}
 	a.leave()
-	require.NotZero(t, s.lastTxn)
+	require.NotZero(s.t, s.lastTxn)
 	return s.said
 }
 

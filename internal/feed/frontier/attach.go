@@ -51,9 +51,13 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		s.fail(scan)
 		return true
 	}
+	s.abilities = answer.Abilities
 	if s.tick(answer.Tick); scan.IsSum() {
-		s.abilities = answer.Abilities
 		s.applySum(scan)
+		return true
+	}
+	if hasCutRanks(scan) {
+		s.fail(scan)
 		return true
 	}
 	a := attaching{Stream: s, scan: scan, to: s.source}
@@ -75,7 +79,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		left.to = s.stillAt(InTransit, answer.Tick)
 	}
 	for part := range warmly(f, answer.Parts, func(part *storewire.Part) []byte { return part.Keys.Start }) {
-		if s.share.measure(part.Keys); scan.void.isEmpty() {
+		if scan.void.isEmpty() {
 			a.applyPart(part, part.Keys)
 			continue
 		}
@@ -90,15 +94,15 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	if scan.clarifies {
 		s.clarify(scan)
 	}
-	s.busy, s.abilities = answer.Full, answer.Abilities
+	s.busy, s.partBytes = answer.Full, meanBytes(answer.Parts)
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
 	}
 	for _, keys := range a.unasked {
 		s.want(lane, keys, owned)
 	}
-	if s.moveOn(scan); s.ticks != scan.ticks && !s.source.deferred.isEmpty() {
-		s.source.nudge() // The tick that they wait for came while the answer was on its way.
+	if s.moveOn(scan); s.ticks != scan.ticks {
+		s.wantDeferred() // The tick that they wait for came while the answer was on its way.
 	}
 	s.swamped = false
 	s.boundOffers()
@@ -119,14 +123,14 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 		a.wantOnlyIn(Slow, keys, owned)
 	case part.Outcome > storewire.Partial && part.Outcome != storewire.Expired:
 		a.narrow(keys)
-		a.source.postpone(keys)
+		a.postpone(keys)
 	default:
 		a.applyRead(part, keys)
 		return
 	}
 	if a.to.cause() != InTransit {
 		for z, keys := range a.frontier.zonesIn(keys) {
-			z.claim(keys, claimant{source: a.source, rank: part.Rank, answered: part.Rank != 0})
+			z.claim(keys, claimant{source: a.source, rank: part.Rank, answered: part.Rank.IsKnown()})
 		}
 	}
 }
@@ -141,8 +145,8 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 	}
 	for keys, said := range a.scan.words.Pieces(keys) {
 		// A region's rank rises as it splits and merges, of which only the map is told.
-		if a.rank, a.word = part.Rank, said; said.leader == a.store && a.rank != 0 {
-			a.rank = max(a.rank, said.rank)
+		if a.rank, a.word = part.Rank, said; said.leader == a.store && a.rank.IsKnown() {
+			a.rank = a.rank.Max(said.rank)
 		}
 		a.applyStretch(part, keys)
 	}
@@ -152,7 +156,7 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	a.lent = a.standIn(keys)
 	for z, keys := range a.frontier.zonesIn(keys) {
 		z.unlist(keys)
-		before := z.size
+		before := z.grown
 		for rest, more := keys, true; more; {
 			var some region.Range
 			some, a.claims = firstPiece(z.claims, rest)
@@ -167,7 +171,7 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 				a.attach(z, some, part)
 			}
 		}
-		if a.countCuts(z.size - before); a.to.cause() != InTransit {
+		if a.countCuts(z.grown - before); a.to.cause() != InTransit {
 			z.claim(keys, claimant{source: a.source, rank: a.rank, answered: true, unmappedIn: a.unmappedIn()})
 		}
 	}
@@ -188,7 +192,7 @@ func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {
 		to = a.award(z, at)
 	}
 	if (to == nil || to.cause() == Disputed || to == a.lent) && a.to.cause() != InTransit {
-		a.source.postpone(keys)
+		a.postpone(keys)
 	}
 	return to
 }
@@ -212,7 +216,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		}
 		later := a.laterOn(t.keys, to)
 		if !a.replaceHolds(z, t.keys, later) {
-			a.source.postpone(keys)
+			a.postpone(keys)
 			continue
 		}
 		if !left && to != a.lent && a.claims != nil {
@@ -221,7 +225,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower
 		// would repeat one that was resolved.
-		had.postpone(keys)
+		had.lose(keys)
 		to.highestFloor.raise(t.stood)
 		unsettled := left || to == a.lent
 		if !unsettled {
@@ -229,7 +233,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			t.mark = 0
 		}
 		z.pieces.Set(t.keys, piece{
-			source: to.slot, floor: t.stood, rank: a.rank, mark: t.mark,
+			source: to.slot, floor: t.stood, rank: z.keep(a.rank), mark: t.mark,
 			forked: t.forked && (!a.isNamed() || to != a.source), unnamed: unsettled && !a.isNamed() && (t.unnamed || had.store != a.store),
 		})
 		for i := range later {
@@ -325,7 +329,7 @@ func (a *attaching) expire(z *zone, keys region.Range, after region.Timestamp) {
 		return
 	}
 	if through <= after {
-		a.source.postpone(keys)
+		a.postpone(keys)
 		return
 	}
 	a.frontier.out.Expired(keys, through)

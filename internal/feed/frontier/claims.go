@@ -33,11 +33,11 @@ const deposedTicks = 5
 // hasDeposed reports whether a claimant ranks below the stream's store, and has stopped ticking. It may never find out, and
 // meanwhile all its keys would be read at every tick. It is asked for them again if it does tick.
 func (s *Stream) hasDeposed(c claimant, rank storewire.Rank) bool {
-	return c.current && c.rank != 0 && c.rank < rank && c.tick.get() < s.recent[(s.ticks-deposedTicks)%silentTicks]
+	return c.current && c.rank.IsKnown() && rank.Above(c.rank) && c.tick.get() < s.recent[(s.ticks-deposedTicks)%silentTicks]
 }
 
 // About what a stretch of claims, a claimant and a word take.
-const claimsBytes, claimantBytes, wordBytes = 80, 48, 24
+const claimsBytes, claimantBytes, wordBytes = 96, 64, 40
 
 // claims are all those to a stretch of keys. They are replaced, never changed, and nil where there are none.
 type claims struct {
@@ -98,7 +98,7 @@ func (z *zone) editClaims(keys region.Range, edit func(*claims)) {
 }
 
 // countClaims keeps claimBytes, and each stream's count, current as stretches of claims come and go.
-func (f *Frontier) countClaims(c *claims, delta, bytes int) {
+func (f *Frontier) countClaims(c *claims, delta, bytes, ends int) {
 	if c != nil {
 		bytes += delta * (claimsBytes + len(c.stores)*claimantBytes + len(c.mapped.earlier.all())*wordBytes)
 	}
@@ -106,7 +106,7 @@ func (f *Frontier) countClaims(c *claims, delta, bytes int) {
 		f.claimBytes.Add(int64(bytes))
 	}
 	for _, c := range c.all() {
-		c.share.claims.Add(int64(delta))
+		c.share.claimed.Add(int64(delta*rangeBytes + ends))
 	}
 }
 
@@ -120,8 +120,11 @@ func (z *zone) addClaim(keys region.Range, c claimant) {
 			return
 		}
 		old := all.stores[i]
+		if !c.answered {
+			c.unmappedIn = old.unmappedIn
+		}
 		all.stores[i] = claimant{
-			source: c.source, since: old.since, rank: max(old.rank, c.rank), answered: old.answered || c.answered, heard: old.heard,
+			source: c.source, since: old.since, rank: old.rank.Max(c.rank), answered: old.answered || c.answered, heard: old.heard,
 			refused: old.refused || c.refused, unmappedIn: c.unmappedIn, current: c.current,
 		}
 	})
@@ -159,8 +162,8 @@ func (z *zone) withdraw(keys region.Range, giver *source) {
 	for _, claims := range z.claims.Pieces(keys) {
 		claimed = claimed || claims != nil
 		for _, c := range claims.all() {
-			if c.store != giver.store && !c.deferred.isEmpty() {
-				c.nudge()
+			if c.store != giver.store && c.defers() {
+				c.nudge(keys)
 			}
 		}
 	}
@@ -227,14 +230,14 @@ func (s *Stream) holdChallenged() {
 					continue
 				}
 				for part, p := range z.pieces.Pieces(keys) {
-					if z.isOf(p, s.source) && s.isStoppedBy(claims, p.rank) {
+					if z.isOf(p, s.source) && s.isStoppedBy(claims, z.rankOf(p)) {
 						found = append(found, standing{keys: part, piece: p})
 					}
 				}
 			}
 			for _, at := range found {
-				s.source.postpone(at.keys)
-				z.addClaim(at.keys, claimant{source: s.source, rank: at.rank, answered: true})
+				s.postpone(at.keys)
+				z.addClaim(at.keys, claimant{source: s.source, rank: z.rankOf(at.piece), answered: true})
 				s.halt(z, at.keys, Disputed)
 			}
 		}

@@ -30,7 +30,6 @@ import (
 	"sync/atomic"
 
 	"quarry.example/quarry/internal/changefeed/keymap"
-	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 
@@ -98,7 +97,7 @@ type piece struct {
 	// may be further behind.
 	floor region.Timestamp
 	// rank is that with which the source's store had the keys.
-	rank storewire.Rank
+	rank keptRank
 }
 
 // start is how keys came to be captured: from after, when the newest tick was at.
@@ -188,12 +187,11 @@ func (s *Stream) stop(keys region.Range) {
 		return
 	}
 	for in := range Lanes {
-		for _, p := range s.lanes[in].prepared {
+		for _, p := range s.lanes[in].takePrepared(len(s.lanes[in].prepared)) {
 			s.want(in, p.Keys, offered)
 		}
-		s.lanes[in].prepared = nil
 	}
-	s.source.deferred.remove(keys)
+	s.forgetDeferred(keys)
 	s.triage()
 	s.forget(keys)
 	s.shelved.remove(keys)

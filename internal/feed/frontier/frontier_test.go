@@ -258,12 +258,12 @@ func testDeposedStoresReturn(t *testing.T, regions int, surveyed bool) {
 		}
 		require.GreaterOrEqual(t, c.Advance(), c.now)
 	}
-	for _, s := range returning {
+	for i, s := range returning {
 		require.False(t, wantsAny(s), "nothing is asked of a store that has not ticked")
 		c.apply(s, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + 1000}})
 		// What was not named could not be struck off as it left. One scan finds that the store owns nothing.
 		scan := nextScan(s)
-		require.Equal(t, surveyed, scan != nil)
+		require.Equal(t, surveyed && i%2 == 1, scan != nil)
 		c.answer(s, scan, nil)
 		require.Zero(t, s.source.zones.Load())
 	}
@@ -272,7 +272,7 @@ func testDeposedStoresReturn(t *testing.T, regions int, surveyed bool) {
 	require.LessOrEqual(t, c.pieces(), pieces)
 	for _, s := range slices.Concat(returning, c.stores) {
 		require.True(t, s.settled())
-		require.Empty(t, s.source.deferred.named)
+		require.Empty(t, s.source.lost.named)
 	}
 }
 
@@ -284,17 +284,17 @@ func TestDeposedStoresLeaveNoListsForMovesToSearch(t *testing.T) {
 	for _, keys := range c.owns[0] {
 		c.apply(heir, storewire.Event{Kind: storewire.Offer, Keys: keys})
 		c.attach(heir, c.owns[0])
-		require.LessOrEqual(t, len(deposed.source.deferred.named), fewNamed)
+		require.LessOrEqual(t, len(deposed.source.lost.named), fewNamed)
 	}
 	// The first few stay named until it ticks, but nothing looks at them.
-	named := slices.Clone(deposed.source.deferred.named)
+	named := slices.Clone(deposed.source.lost.named)
 	for _, keys := range c.owns[0] {
 		c.apply(deposed, storewire.Event{Kind: storewire.Leave, Keys: keys})
 	}
-	require.Equal(t, named, deposed.source.deferred.named, "the list was searched")
+	require.Equal(t, named, deposed.source.lost.named, "the list was searched")
 	require.False(t, wantsAny(deposed))
 	c.apply(deposed, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + 1000}})
-	require.Empty(t, deposed.source.deferred.named)
+	require.Empty(t, deposed.source.lost.named)
 	scan := nextScan(deposed)
 	require.NotNil(t, scan, "if it ticks again, it is asked what it owns")
 	c.answer(deposed, scan, nil)

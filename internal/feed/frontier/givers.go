@@ -24,7 +24,7 @@ func (g giver) isShownBy(proof storewire.Proof) bool { return proof.Shows(g.stor
 // givers are kept until the keys are attached. They are oldest first, and are replaced, never changed.
 type givers []giver
 
-const giverBytes = 32
+const giverBytes = 48
 
 func (g *givers) all() givers {
 	if g == nil {
@@ -61,7 +61,7 @@ func (g *givers) vouch(named word, afterAnother bool, proof storewire.Proof) reg
 }
 
 // countGivers counts their memory with the claims', since attaching the keys ends both.
-func (z *zone) countGivers(g *givers, delta, bytes int) {
+func (z *zone) countGivers(g *givers, delta, bytes, _ int) {
 	if g != nil {
 		z.given += delta
 	}
@@ -76,9 +76,9 @@ func (z *zone) addGiver(keys region.Range, s *source) {
 		if p.source <= unclaimed || had.wake != nil || !z.pieces.Around(part).Equal(part) {
 			continue
 		}
-		gave := giver{source: s, left: s.tick.get(), rank: p.rank}
+		gave := giver{source: s, left: s.tick.get(), rank: z.rankOf(p)}
 		if had.store != s.store {
-			gave.rank = max(z.claims.At(part.Start).of(s.store).rank, 1) // It may not have answered.
+			gave.rank = z.claims.At(part.Start).of(s.store).rank.Max(storewire.ShortRank(1).Rank()) // It may not have answered.
 		}
 		z.givers.Update(part, func(old *givers) *givers {
 			all, gave := slices.Clone(old.all()), gave

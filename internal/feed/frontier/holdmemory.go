@@ -104,7 +104,7 @@ func (s *Stream) shed(key []byte) {
 	z := s.frontier.lockZone(key)
 	defer z.mu.Unlock()
 	keys := z.pieceAround(key)
-	s.source.postpone(keys)
-	z.addClaim(keys, claimant{source: s.source, rank: z.pieces.At(key).rank, answered: true})
+	s.postpone(keys)
+	z.addClaim(keys, claimant{source: s.source, rank: z.rankOf(z.pieces.At(key)), answered: true})
 	s.halt(z, keys, TooManyWrites)
 }

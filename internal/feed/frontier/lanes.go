@@ -28,10 +28,11 @@ const healthyRounds = 20
 
 // lane has keys that the store may own and that are not attached. Requests go through them in order, from next.
 type lane struct {
-	wanted   rangeSet
-	prepared []prepared
-	next     []byte
-	scans    int
+	wanted        rangeSet
+	prepared      []prepared
+	preparedBytes int
+	next          []byte
+	scans         int
 }
 
 func (l *lane) ranges() int { return l.wanted.ranges + len(l.prepared) }
@@ -80,21 +81,9 @@ func (s *Stream) offer(keys region.Range) {
 	s.offers = wire.AppendRange(s.offers, keys)
 }
 
-func (s *Stream) wantDeferred() {
-	named, all := s.source.deferred.take()
-	if all {
-		s.want(Backlog, region.Range{}, survey)
-	}
-	for _, keys := range named {
-		s.offer(keys)
-	}
-}
-
 // triage gives offers their lanes.
 func (s *Stream) triage() {
-	if s.source.nudged.Swap(false) && !s.source.deferred.isAll() {
-		s.wantDeferred()
-	}
+	s.wantNudged()
 	d := wire.Decode(s.offers)
 	for s.offers = nil; d.More(); {
 		keys := d.Range()
@@ -128,8 +117,9 @@ func (f *Frontier) laneOf(keys region.Range) Lane {
 // rangeSet is some keys, each with a need. The zero value is empty.
 type rangeSet struct {
 	needs *keymap.Map[need]
-	// ranges counts them all, and offered those with that need.
-	ranges, offered int
+	// ranges counts them all, and offered those with that need. The next two are their bytesOf.
+	ranges, offered     int
+	bytes, offeredBytes int
 }
 
 func (r *rangeSet) isEmpty() bool { return r.ranges == 0 }
@@ -139,12 +129,12 @@ func (r *rangeSet) has(key []byte) bool { return !r.isEmpty() && r.needs.At(key)
 // add raises the keys' need. The set must not be copied afterwards.
 func (r *rangeSet) add(keys region.Range, least need) {
 	if r.needs == nil {
-		r.needs = keymap.New(none, func(n need, delta, _ int) {
+		r.needs = keymap.New(none, func(n need, delta, _, ends int) {
 			if n != none {
-				r.ranges += delta
+				r.ranges, r.bytes = r.ranges+delta, r.bytes+delta*rangeBytes+ends
 			}
 			if n == offered {
-				r.offered += delta
+				r.offered, r.offeredBytes = r.offered+delta, r.offeredBytes+delta*rangeBytes+ends
 			}
 		})
 	}

@@ -204,7 +204,7 @@ func (l *Lister) fill(z *zone, keys region.Range, began piece) {
 		}
 		to := storewire.SumTo(end)
 		if r.ticket != nil && r.ticket.add(region.Range{Start: start, End: end}, to.Minus(from)) {
-			p.source, p.rank = r.ticket.source.slot, r.rank
+			p.source, p.rank = r.ticket.source.slot, z.keep(r.rank)
 		}
 		l.append(start, p)
 		start, from = end, to

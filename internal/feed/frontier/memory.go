@@ -29,8 +29,7 @@ func (f *Frontier) Full() bool { return f.RegionBytes() > f.pieceLimit.Load() }
 // overdrawn reports whether the store has taken more of the overdraft than is left. So it leaves the others as much.
 func (s *Stream) overdrawn() bool {
 	taken := s.frontier.pieceBytes.Load() - s.frontier.pieceLimit.Load()
-	own := int64(s.share.bytesOf(s.cuts) / 2) // A cut is one end of a range.
-	return taken > 0 && min(own, taken) > overdraft-taken
+	return taken > 0 && min(int64(s.cuts), taken) > overdraft-taken
 }
 
 func (s *Stream) countCuts(added int) {
@@ -49,7 +48,7 @@ func (s *Stream) leaveWhole(z *zone, keys region.Range) {
 			continue
 		}
 		if whole := z.pieceAround(border); !bytes.Equal(whole.Start, border) {
-			s.source.postpone(whole)
+			s.postpone(whole)
 			s.halt(z, whole, InTransit)
 		}
 	}

@@ -3,38 +3,39 @@ package frontier
 import (
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 
-// The ranges that are wanted of a store may take offerRoom, and its claims as much. Each counts for rangeBytes, and
-// for the keys of the longest that the store has named.
+// The ranges that are wanted of a store may take offerRoom. So may its claims, and the keys that wait for its tick.
+// Each counts for rangeBytes and its keys.
 const offerRoom, rangeBytes = 8 << 20, 128
 
-// share is what the sources of one stream have in common. claims counts the stretches that they claim.
-type share struct{ claims, longest atomic.Int64 }
+func bytesOf(keys region.Range) int { return rangeBytes + len(keys.Start) + len(keys.End) }
 
-// measure notes a range that the store has named.
-func (s *share) measure(keys region.Range) {
-	if length := int64(len(keys.Start) + len(keys.End)); length > s.longest.Load() {
-		s.longest.Store(length)
+func meanBytes(parts []storewire.Part) (total int) {
+	for i := range parts {
+		total += bytesOf(parts[i].Keys)
 	}
+	return total / max(len(parts), 1)
 }
 
-func (s *share) bytesOf(ranges int) int { return ranges * (rangeBytes + int(s.longest.Load())) }
+// share is what the sources of one stream have in common: the bytes of the stretches that they claim.
+type share struct{ claimed atomic.Int64 }
 
-func (s *share) claimBytes() int { return s.bytesOf(int(s.claims.Load())) }
+func (s *share) claimBytes() int { return int(s.claimed.Load()) }
 
 // boundOffers has the store list its ranges again if too many are wanted. Its claims stand.
 func (s *Stream) boundOffers() {
 	s.boundClaims()
-	ranges := 0
+	wanted := len(s.offers)
 	for i := range s.lanes {
-		ranges += s.lanes[i].ranges()
+		wanted += s.lanes[i].wanted.bytes + s.lanes[i].preparedBytes
 	}
 	for _, scan := range s.scans {
-		ranges += scan.void.ranges
+		wanted += scan.void.bytes
 	}
-	if len(s.offers)+s.share.bytesOf(ranges) <= offerRoom {
+	if wanted <= offerRoom {
 		return
 	}
 	for _, scan := range s.scans {
@@ -48,10 +49,11 @@ func (s *Stream) boundOffers() {
 
 // relist replaces all that is wanted of the store by a list of its ranges.
 func (s *Stream) relist() {
-	s.offers, s.shelved = nil, rangeSet{}
+	s.offers, s.shelved, s.waiting = nil, rangeSet{}, rangeSet{}
 	// A lane keeps its place, or a store that keeps overrunning its stream might never be read past its first keys.
 	for i := range s.lanes {
-		s.lanes[i].wanted, s.lanes[i].prepared = rangeSet{}, nil
+		s.lanes[i].wanted = rangeSet{}
+		s.lanes[i].takePrepared(len(s.lanes[i].prepared))
 	}
 	s.want(Backlog, region.Range{}, survey)
 }

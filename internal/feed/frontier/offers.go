@@ -57,7 +57,7 @@ func (d *doubt) add(other doubt) {
 		d.tick = never
 	}
 	*d = doubt{
-		max(d.level, other.level), max(d.rank, other.rank), max(d.tick, other.tick),
+		max(d.level, other.level), d.rank.Max(other.rank), max(d.tick, other.tick),
 		max(d.giver, other.giver), max(d.reported, other.reported), d.unnamed || other.unnamed,
 	}
 }
@@ -69,14 +69,14 @@ func (d doubt) wasHanded(part *storewire.Part) bool {
 
 // yields reports whether nothing that the stores have said speaks against an offer.
 func (d doubt) yields(part *storewire.Part) bool {
-	follows := d.level == vacant && (part.Rank == 0 || d.rank == 0) || d.level <= passedOn && part.Rank.Succeeds(d.rank)
+	follows := d.level == vacant && (!part.Rank.IsKnown() || !d.rank.IsKnown()) || d.level <= passedOn && part.Rank.Succeeds(d.rank)
 	return d.level == own || follows && d.wasHanded(part)
 }
 
 // doubtOf weighs a piece's source and claimants against s. Those that adopted it since a timestamp do not contest it.
-func (f *Frontier) doubtOf(s *source, p piece, claims *claims, through region.Timestamp) doubt {
-	had := f.sources.at(p.source)
-	d := doubt{level: vacant, rank: p.rank, tick: had.tick.get(), giver: had.store}
+func (z *zone) doubtOf(s *source, p piece, claims *claims, through region.Timestamp) doubt {
+	had, rank := z.frontier.sources.at(p.source), z.rankOf(p)
+	d := doubt{level: vacant, rank: rank, tick: had.tick.get(), giver: had.store}
 	d.unnamed = (p.unnamed || had.store != s.store) && claims.report().leader != s.store
 	switch {
 	case had.slot == unclaimed:
@@ -92,7 +92,7 @@ func (f *Frontier) doubtOf(s *source, p piece, claims *claims, through region.Ti
 		d.tick = never // What the store was promised may come from a wrong owner, such as itself.
 	}
 	if r := claims.report(); r.namesAnother(s.store) {
-		if d.add(doubt{level: passedOn, rank: r.rank}); r.rank > p.rank || r.supplants {
+		if d.add(doubt{level: passedOn, rank: r.rank}); r.rank.Above(rank) || r.supplants {
 			d.reported = r.leader
 		}
 	}
@@ -115,12 +115,12 @@ func (a *attaching) isNamed() bool { return a.asked && a.word.leader == a.store 
 // award returns the source to which the offer in hand is to take a piece, or nil.
 func (a *attaching) award(z *zone, at *standing) *source {
 	named, left, reported := a.isNamed(), a.to.cause() == InTransit, a.claims.report()
-	had, through := a.frontier.sources.at(at.source), never
+	had, hadRank, through := a.frontier.sources.at(at.source), z.rankOf(at.piece), never
 	if left {
 		through = max(a.to.tick.get(), 1)
 	}
-	d := a.frontier.doubtOf(a.source, at.piece, a.claims, through)
-	if left && a.rank < reported.rank {
+	d := z.doubtOf(a.source, at.piece, a.claims, through)
+	if left && reported.rank.Above(a.rank) {
 		d.reported = 0 // That store came after this one.
 	}
 	vouched, gave := a.vouched(z, at.keys), (*givers)(nil)
@@ -130,7 +130,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	// Keys that move often may have left each store before the map is asked. Their terms need not rise.
 	wasOwner := (named || reported.number == 0 && !gave.outdates(a.part.Proof, had.store)) && d.wasHanded(a.part) ||
 		had.store != a.store && reported.hasNamed(word{a.store, a.rank})
-	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && at.rank < a.rank && a.rank < max(a.word.rank, reported.rank) &&
+	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && a.rank.Above(hadRank) && a.word.rank.Max(reported.rank).Above(a.rank) &&
 		(named || gave.gaveTowards(a.word.leader, a.part.Proof) == nil && !reported.mayHaveWritten(a.store, through, nil))
 	alone := at.mark.with(a.store) == markOf(a.store) && len(a.claims.all()) == 0 && (reported.number == 0 || reported.leader == a.store)
 	switch {
@@ -139,7 +139,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	case d.yields(a.part) && (named || !d.unnamed) && vouched == never, passedThrough,
 		at.source == unclaimed && alone && a.asked && a.word.leader == 0:
 		return a.to
-	case at.source == unclaimed && left && a.rank != 0 && a.rank == at.rank:
+	case at.source == unclaimed && left && a.rank.IsKnown() && a.rank == hadRank:
 		return a.to // The map named it before. Otherwise keys that move often might never be named in time.
 	case a.lent != nil && vouched >= a.lent.tick.get() && d.level <= passedOn && !at.forked &&
 		(had.store == a.store || a.part.Proof.Shows(had.store, had.tick.get())):
@@ -161,19 +161,20 @@ func (a *attaching) award(z *zone, at *standing) *source {
 // weighRivals is award for a store that the map has named, and that had the keys through a timestamp. The map may be late.
 func (a *attaching) weighRivals(z *zone, at *standing, through region.Timestamp) *source {
 	had, left, to := a.frontier.sources.at(at.source), through != never, a.to
+	hadRank, rank := z.rankOf(at.piece), a.rank.Max(a.word.rank)
 	// It has kept the keys since before any rival offered them.
-	incumbent := had.store == a.store && a.part.Rank <= at.rank && max(a.rank, a.word.rank) != 0
+	incumbent := had.store == a.store && !a.part.Rank.Above(hadRank) && rank.IsKnown()
 	if r := a.claims.report(); r.namesAnother(a.store) && r.number > a.scan.reports && !left {
 		to = a.stillAt(Disputed, a.scan.answer.Tick) // The map may have changed since it was asked.
 	}
-	for _, c := range append(append(make([]claimant, 0, 2), a.claims.all()...), claimant{source: had, rank: at.rank, answered: true}) {
+	for _, c := range append(append(make([]claimant, 0, 2), a.claims.all()...), claimant{source: had, rank: hadRank, answered: true}) {
 		switch {
 		case c.store == a.store || c.cause() != Ticking:
 		case c.source == had && had.tick.get() > a.source.tick.get():
 			return nil // This one shows by its next tick that it is not deposed.
 		case c.since < through && incumbent && !c.answered && c.heard != 0 && c.tick.get() >= a.recent[a.ticks%silentTicks]:
 			return nil // Its rank has yet to be seen.
-		case c.since < through && c.rank.MayFollow(max(a.rank, a.word.rank)):
+		case c.since < through && c.rank.MayFollow(rank):
 			z.endClaim(at.keys, a.store, never)
 			return nil // That may be an heir whose report is on its way, so neither is believed.
 		case c.source != had && !left && !a.hasDeposed(c, a.rank):
@@ -192,7 +193,7 @@ func (a *attaching) refuse(z *zone, at *standing) {
 		z.addClaim(at.keys, claimant{source: a.source, refused: true})
 	}
 	if at.source == unclaimed {
-		z.pieces.Set(at.keys, piece{source: unclaimed, floor: at.floor, rank: a.word.rank, mark: at.mark})
+		z.pieces.Set(at.keys, piece{source: unclaimed, floor: at.floor, rank: z.keep(a.word.rank), mark: at.mark})
 	}
 }
 
@@ -206,7 +207,7 @@ func (c *Scan) Doubts(part *storewire.Part) bool {
 // Mapped notes a region or gap of the map that overlaps a part.
 func (c *Scan) Mapped(part *storewire.Part, span *region.Span) {
 	said := wordOf(&span.Region)
-	if said.leader == c.store && said.rank <= part.Rank {
+	if said.leader == c.store && !said.rank.Above(part.Rank) {
 		return
 	}
 	if c.words == nil {

@@ -25,7 +25,7 @@ func (s *Stream) prepare(z *zone, keys region.Range) bool {
 	if at := &found[0]; in == Urgent || s.apart != nil || at.source == unclaimed || !s.lacks(at.piece) || !at.keys.Equal(keys) || !stretch.Equal(keys) {
 		return false
 	}
-	l, d := &s.lanes[in], s.frontier.doubtOf(s.source, found[0].piece, claims, never)
+	l, d := &s.lanes[in], z.doubtOf(s.source, found[0].piece, claims, never)
 	if d.level != contested {
 		return false
 	}
@@ -33,17 +33,25 @@ func (s *Stream) prepare(z *zone, keys region.Range) bool {
 		s.wake(in)
 	}
 	asked := storewire.Asked{Keys: keys.Clone(), Purpose: storewire.Attach, After: found[0].stood}
-	l.prepared = append(l.prepared, prepared{asked, needed{offered, d}})
+	l.prepared, l.preparedBytes = append(l.prepared, prepared{asked, needed{offered, d}}), l.preparedBytes+bytesOf(keys)
 	return true
+}
+
+// takePrepared removes the oldest, up to a number.
+func (l *lane) takePrepared(most int) []prepared {
+	taken := l.prepared[:min(len(l.prepared), most)]
+	if l.prepared = l.prepared[len(taken):]; len(l.prepared) == 0 {
+		l.prepared = nil
+	}
+	for i := range taken {
+		l.preparedBytes -= bytesOf(taken[i].Keys)
+	}
+	return taken
 }
 
 // addPrepared gives a scan as many of its lane's prepared ranges as it has room for, the oldest first.
 func (s *Stream) addPrepared(scan *Scan) {
-	l := &s.lanes[scan.lane]
-	taken := l.prepared[:min(len(l.prepared), scan.MaxParts-len(scan.Ranges))]
-	if l.prepared = l.prepared[len(taken):]; len(l.prepared) == 0 {
-		l.prepared = nil
-	}
+	taken := s.lanes[scan.lane].takePrepared(scan.MaxParts - len(scan.Ranges))
 	slices.SortFunc(taken, func(a, b prepared) int { return bytes.Compare(a.Keys.Start, b.Keys.Start) })
 	for _, p := range taken {
 		i := scan.rangeAt(p.Keys.Start)

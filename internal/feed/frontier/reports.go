@@ -108,10 +108,10 @@ func (w *words) all() words {
 
 // history returns the latest words, through the report's own, that outrank the keys' last store.
 func (r report) history(above storewire.Rank) *words {
-	if above == 0 || r.rank <= above {
+	if !above.IsKnown() || !r.rank.Above(above) {
 		return nil
 	}
-	all := slices.DeleteFunc(slices.Clone(r.earlier.all()), func(w heardWord) bool { return w.rank <= above || w.word == r.word })
+	all := slices.DeleteFunc(slices.Clone(r.earlier.all()), func(w heardWord) bool { return !w.rank.Above(above) || w.word == r.word })
 	return new(append(all[max(len(all)+1-maxEarlier, 0):], heardWord{r.word, r.heard}))
 }
 
@@ -149,7 +149,8 @@ func (z *zone) addReport(at *standing, claim report, replace bool) {
 	// A merge keeps no history, or its stretches would never join.
 	first, _ := firstPiece(z.claims, at.keys)
 	whole := first.Equal(at.keys)
-	claim.supplants = claim.rank <= at.rank
+	hadRank := z.rankOf(at.piece)
+	claim.supplants = !claim.rank.Above(hadRank)
 	z.editClaims(at.keys, func(all *claims) {
 		old := all.mapped
 		if !replace && old.number != 0 {
@@ -161,7 +162,7 @@ func (z *zone) addReport(at *standing, claim report, replace bool) {
 			all.mapped.afterAnother = old.leader != 0
 		}
 		if whole {
-			all.mapped.earlier = old.history(at.rank)
+			all.mapped.earlier = old.history(hadRank)
 		}
 	})
 }

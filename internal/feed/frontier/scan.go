@@ -110,11 +110,13 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	}
 	scan := s.newScan(in)
 	scan.Scan = storewire.Scan{Through: storewire.WithRanks, MaxBytes: smallScanBytes, MaxParts: 1}
-	if s.abilities.Has(storewire.CanPromise) {
+	if s.abilities.Has(storewire.CanRankWhole) {
+		scan.Through = storewire.WithWholeRanks
+	} else if s.abilities.Has(storewire.CanPromise) {
 		scan.Through = storewire.WithPromises
 	}
 	if in != Slow {
-		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges, offerRoom/4/s.share.bytesOf(1))
+		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges, offerRoom/4/max(s.partBytes, 1))
 	}
 	room := min(lane.ranges(), scan.MaxParts)
 	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]needed, 0, room)
@@ -156,7 +158,10 @@ func (s *Stream) begin(scan *Scan) {
 // fill adds a lane's keys to a scan until it is full, and returns the first one left, or nil.
 func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 	// A store lists its ranges no faster than they are attached, or the lists could take as much memory as the pieces.
-	f, listed := s.frontier, s.lanes[Urgent].wanted.offered+s.lanes[Watched].wanted.offered+s.lanes[Backlog].wanted.offered
+	f, listed, listedBytes := s.frontier, 0, 0
+	for in := range Slow {
+		listed, listedBytes = listed+s.lanes[in].wanted.offered, listedBytes+s.lanes[in].wanted.offeredBytes
+	}
 	for keys, n := range s.wantedIn(lane) {
 		switch n {
 		case none:
@@ -166,7 +171,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case scan.full(false):
 					return part.Start
 				case !began.captured, s.awaits(began):
-				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || s.share.bytesOf(listed) > offerRoom/4):
+				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || listedBytes > offerRoom/4):
 					s.shelved.add(part, n)
 				case isFresh:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{need: fresh, doubt: doubt{level: contested}})
@@ -199,7 +204,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		for _, at := range found {
 			last, needs, unmapped := len(scan.Ranges)-1, needed{need: n}, false
 			for _, claims := range z.claims.Pieces(at.keys) {
-				needs.add(s.frontier.doubtOf(s.source, at.piece, claims, never))
+				needs.add(z.doubtOf(s.source, at.piece, claims, never))
 				unmapped = unmapped || s.owesReport(claims)
 			}
 			joins := joinable && n != exact && scan.needs[last].level == needs.level && scan.needs[last].rank == needs.rank &&

@@ -51,34 +51,21 @@ type source struct {
 	standsFor  atomic.Pointer[source]
 	otherSlots []uint32
 
-	// deferred are keys to want again once the store has ticked, which shows that it still owns what it
-	// has not left. A deposed store cannot tick, and so cannot keep asking for what it has lost.
-	deferred fewRanges
-	// nudged says that they need not wait for the tick, as when a rival has left some.
-	nudged atomic.Bool
+	// lost are keys that others have taken from it, and nudged keys that a rival has left. waits says that
+	// its stream may have keys waiting. See deferred.go.
+	lost, nudged fewRanges
+	waits        atomic.Bool
 	// challenged are keys that others have claimed since the last tick.
 	challenged fewRanges
 }
 
 func (s *source) cause() Cause { return Cause(s.state.Load()) }
 
-// postpone defers keys, if the source can advance.
-func (s *source) postpone(keys region.Range) {
-	if s.wake != nil {
-		s.deferred.add(keys)
-	}
-}
-
 // challenge has the source look at the claims to keys before its next tick.
 func (s *source) challenge(keys region.Range) {
 	if s.wake != nil && !s.retired.Load() {
 		s.challenged.add(keys)
 	}
-}
-
-func (s *source) nudge() {
-	s.nudged.Store(true)
-	s.wake(Urgent)
 }
 
 // fewRanges is a list for any goroutine. Past fewNamed it names no more, and stands for all keys.
@@ -100,6 +87,12 @@ func (f *fewRanges) add(keys region.Range) {
 	if n := len(f.named); (n == 0 || !f.named[n-1].Equal(keys)) && f.count.Add(1) <= fewNamed {
 		f.named = append(f.named, keys.Clone())
 	}
+}
+
+func (f *fewRanges) addAll() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.count.Store(fewNamed + 1)
 }
 
 // remove strikes off the ranges that lie within keys.

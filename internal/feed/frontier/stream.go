@@ -47,8 +47,10 @@ type Stream struct {
 	// clarifiedIn is what ticks was when it was last asked about those, and listedTo where that answer ended.
 	clarifiedIn uint
 	listedTo    []byte
-	// cuts is how many pieces it has added since the frontier became full.
+	// cuts is how many bytes of pieces it has added since the frontier became full.
 	cuts int
+	// waiting are the keys that it has postponed.
+	waiting rangeSet
 	// shelved are keys that wait for memory, until the next tick or answer.
 	shelved rangeSet
 	// tickets are for the listings that await its sum, the oldest first.
@@ -60,8 +62,9 @@ type Stream struct {
 	overdue int
 	// apart, unless nil, cuts the keys into stretches that are each read by themselves. regions has the IDs of those that have failed.
 	apart, regions *keymap.Map[uint64]
-	// busy says that the last answer was full, and abilities are as that had them.
+	// busy says that the last answer was full. partBytes is the mean bytesOf its parts, and abilities are as it had them.
 	busy      bool
+	partBytes int
 	abilities storewire.Abilities
 }
 
@@ -202,7 +205,6 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		if !s.frontier.capturesAny(event.Keys) {
 			return
 		}
-		s.share.measure(event.Keys)
 		if s.moved(event.Keys); event.Kind == storewire.Offer {
 			s.hearOffer(event.Keys)
 		} else {
@@ -259,7 +261,7 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 
 // settled reports whether all the captured keys that the store owns are attached to it, but for those that are stopping.
 func (s *Stream) settled() bool {
-	pending := len(s.scans) + len(s.offers) + s.shelved.ranges + int(s.source.deferred.count.Load())
+	pending := len(s.scans) + len(s.offers) + s.shelved.ranges + s.waiting.ranges + int(s.source.lost.count.Load())
 	for i := range s.lanes {
 		pending += s.lanes[i].ranges()
 	}
@@ -268,7 +270,7 @@ func (s *Stream) settled() bool {
 
 // isSettled is settled for one key. A server that is behind has some scan of nearly every store under way.
 func (s *Stream) isSettled(key []byte) bool {
-	if len(s.offers) > 0 || !s.source.deferred.isEmpty() || s.shelved.has(key) || s.awaitsAny() && s.awaits(s.frontier.captured.At(key)) {
+	if len(s.offers) > 0 || !s.source.lost.isEmpty() || s.waiting.has(key) || s.shelved.has(key) || s.awaitsAny() && s.awaits(s.frontier.captured.At(key)) {
 		return false
 	}
 	for i := range s.lanes {
@@ -338,7 +340,7 @@ func (s *Stream) retireStill() {
 
 // leave moves the keys that the store gave up to a source that will never advance. Their holds stay.
 func (s *Stream) leave(keys region.Range) {
-	defer s.source.deferred.remove(keys)
+	defer s.forgetDeferred(keys)
 	s.forget(keys)
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {
@@ -347,14 +349,14 @@ func (s *Stream) leave(keys region.Range) {
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
 		z.unlist(keys)
-		before := z.size
+		before := z.grown
 		if s.overdrawn() {
 			s.leaveWhole(z, keys)
 		}
 		s.halt(z, keys, InTransit)
 		z.addGiver(keys, s.source)
 		z.withdraw(keys, s.source)
-		s.countCuts(z.size - before)
+		s.countCuts(z.grown - before)
 	}
 }
 

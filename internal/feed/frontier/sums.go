@@ -70,7 +70,7 @@ func (t *ticket) add(keys region.Range, sum storewire.Sum) bool {
 func (t *ticket) leaveOut(keys region.Range) {
 	if !t.closed && t.bytes <= leftOutBytes {
 		t.leftOut.add(keys, survey)
-		t.edits, t.bytes = t.edits+1, t.bytes+rangeBytes+len(keys.Start)+len(keys.End)
+		t.edits, t.bytes = t.edits+1, t.bytes+bytesOf(keys)
 	}
 }
 
@@ -134,7 +134,7 @@ func (t *ticket) take(keys region.Range, stillCaptured bool) bool {
 	case !t.source.isListed():
 		return false
 	case t.matched != nil:
-		t.matched.postpone(keys)
+		t.matched.lose(keys)
 	case !t.closed:
 		if t.sum, t.edits = t.sum.Minus(storewire.SumOf(keys)), t.edits+1; stillCaptured {
 			t.leaveOut(keys)

@@ -36,7 +36,7 @@ func (f *Frontier) TakerOf(keys region.Range, through region.Timestamp) *Taker {
 		if claims.report().mayHaveWritten(c.store, through, gave) {
 			continue
 		}
-		if d := f.doubtOf(c.source, p, claims, never); c.cause() == Ticking && d.level <= passedOn {
+		if d := z.doubtOf(c.source, p, claims, never); c.cause() == Ticking && d.level <= passedOn {
 			return &Taker{c.store, keys, d, gave}
 		}
 	}

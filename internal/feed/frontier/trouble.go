@@ -71,7 +71,7 @@ func (s *Stream) moveOn(scan *Scan) {
 	}
 	switch {
 	case scan.answer.Covered == len(scan.Ranges):
-	case !s.source.deferred.isEmpty() && slices.ContainsFunc(scan.needs, func(n needed) bool { return n.level >= contested || scan.words != nil }):
+	case s.source.defers() && slices.ContainsFunc(scan.needs, func(n needed) bool { return n.level >= contested || scan.words != nil }):
 		// Disputed keys are wanted again at every tick, so keys that were passed over might never have their turn.
 		next = bytes.Clone(scan.answer.Next)
 	case endsInAPart(scan.answer), slow:

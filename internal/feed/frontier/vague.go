@@ -133,8 +133,8 @@ func (s *Stream) boundClaims() {
 			case z.isOutranked(keys, c, claims.report()):
 			case c.source != s.source:
 				z.markPieces(keys, c)
-			case s.share.bytesOf(exact) < offerRoom/2:
-				exact++
+			case exact < offerRoom/2:
+				exact += bytesOf(keys)
 				continue
 			default:
 				if z.markPieces(keys, c); !some {
@@ -169,11 +169,11 @@ func hull(a, b region.Range) region.Range {
 // isOutranked reports whether the map has refused a claim, and all its keys are known at a higher rank. It then holds up nobody.
 func (z *zone) isOutranked(keys region.Range, c claimant, reported report) bool {
 	for _, p := range z.pieces.Pieces(keys) {
-		if newest := max(p.rank, reported.rank); newest <= c.rank || c.rank.MayFollow(newest) {
+		if newest := z.rankOf(p).Max(reported.rank); !newest.Above(c.rank) || c.rank.MayFollow(newest) {
 			return false
 		}
 	}
-	return c.refused && c.rank != 0 && reported.leader != c.store
+	return c.refused && c.rank.IsKnown() && reported.leader != c.store
 }
 
 // markPieces cuts none.
@@ -230,7 +230,7 @@ func (s *Stream) wantIfFree(owned region.Range) {
 	}
 	for z, keys := range s.frontier.zonesIn(owned) {
 		in := Lane(z.lane.Load())
-		if in == Backlog || s.share.bytesOf(s.lanes[in].wanted.ranges) > offerRoom/8 {
+		if in == Backlog || s.lanes[in].wanted.bytes > offerRoom/8 {
 			continue
 		}
 		if first, p := firstPiece(z.pieces, keys); s.lacks(p) && !s.frontier.vague.rival(s.store, first, p.mark) {

@@ -139,7 +139,7 @@ func TestTooManyHandoversNeedNoWordFromTheMap(t *testing.T) {
 	for z, keys := range c.zonesIn(c.owns[2][200]) {
 		p := z.pieces.At(keys.Start)
 		require.NotZero(t, p.mark)
-		require.True(t, c.doubtOf(c.stores[2].source, p, nil, never).yields(&handed))
-		require.False(t, c.doubtOf(c.stores[3].source, p, nil, never).yields(&handed))
+		require.True(t, z.doubtOf(c.stores[2].source, p, nil, never).yields(&handed))
+		require.False(t, z.doubtOf(c.stores[3].source, p, nil, never).yields(&handed))
 	}
 }

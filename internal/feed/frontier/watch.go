@@ -237,6 +237,9 @@ func (f *Frontier) refreshView(z *zone) {
 	if z.touched, z.held = false, z.holds.Lowest(region.Range{}); z.size > zonePieces {
 		z.touch()
 	}
+	if z.hasStaleRanks() {
+		z.addLongRanks(z.usedRanks(z.takeLongRanks()))
+	}
 	f.holdBytes.Add(int64(z.holds.Bytes() - z.holdBytes))
 	z.holdBytes, z.holdShares = z.holds.Bytes(), nil
 	if len(z.changed) > len(z.slots.cells) {

@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/internal/changefeed/holdtree"
 	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 
@@ -46,6 +47,8 @@ type zone struct {
 	pieces *keymap.Map[piece]
 	claims *keymap.Map[*claims]
 	givers *keymap.Map[*givers]
+	// longRanks has those of the pieces, and some that they have had.
+	longRanks map[keptRank]storewire.Rank
 	// given counts the stretches that have any.
 	given int
 	holds holdtree.Tree
@@ -53,6 +56,8 @@ type zone struct {
 	sources tally
 	changed []uint32
 	size    int
+	// grown is by how many bytes its pieces have grown, since any moment.
+	grown   int
 	touched bool
 
 	// The rest belongs to Advance. watches is how many begin or end where the zone begins, and index is
@@ -104,8 +109,9 @@ func (z *zone) cutHolds(keys region.Range) holdtree.Tree {
 }
 
 // count keeps the counts current as pieces come and go.
-func (z *zone) count(p piece, delta, bytes int) {
+func (z *zone) count(p piece, delta, bytes, _ int) {
 	if bytes != 0 {
+		z.grown += bytes
 		z.frontier.pieceBytes.Add(int64(bytes))
 	}
 	if z.size += delta; z.size > zonePieces {
@@ -206,6 +212,9 @@ func (f *Frontier) cut(key []byte) *zone {
 	right.pieces, right.holds, left.keys.End = left.pieces.Split(key, right.count), left.cutHolds(right.keys), right.keys.Start
 	right.claims = left.claims.Split(key, f.countClaims)
 	right.givers = left.givers.Split(key, right.countGivers)
+	ranks := left.takeLongRanks()
+	left.addLongRanks(left.usedRanks(ranks))
+	right.addLongRanks(right.usedRanks(ranks))
 	right.lane.Store(left.lane.Load())
 	f.file(right.keys, right)
 	f.spent += right.size
@@ -230,6 +239,7 @@ func (f *Frontier) mergeIfSmall(right *zone, limit int) {
 	left.pieces.Join(right.pieces)
 	left.claims.Join(right.claims)
 	left.givers.Join(right.givers)
+	left.addLongRanks(right.takeLongRanks())
 	left.holds.Paste(right.keys.Start, right.cutHolds(right.keys))
 	left.touch()
 	if left.keys.End, left.next, right.pieces = right.keys.End, right.next, nil; left.next != nil {

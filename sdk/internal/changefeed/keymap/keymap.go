@@ -59,13 +59,14 @@ func (f *filed[V]) startsAfter(p prefix, key []byte) bool {
 }
 
 // Observer is called with 1 for each piece that appears and with -1 for each that goes, and with about how many
-// bytes the map grows by. It must not use the map.
-type Observer[V comparable] func(value V, delta, bytes int)
+// bytes the map grows by. ends is by how much the first keys and the ends of the value's pieces have grown in length,
+// apart from pieces that pass between maps. It must not use the map.
+type Observer[V comparable] func(value V, delta, bytes, ends int)
 
 // New returns a map in which every key has the value initial. observe may be nil.
 func New[V comparable](initial V, observe Observer[V]) *Map[V] {
 	if observe == nil {
-		observe = func(V, int, int) {}
+		observe = func(V, int, int, int) {}
 	}
 	m := &Map[V]{first: new(leaf[V]), observe: observe}
 	m.leaves = []filed[V]{{leaf: m.first}}
@@ -176,8 +177,9 @@ func (m *Map[V]) Update(keys region.Range, change func(V) V) {
 			m.cut(at, keys.End)
 		}
 		if before, after := *at.value(), change(*at.value()); after != before {
-			m.observe(after, 1, 0)
-			m.observe(before, -1, 0)
+			ends := len(at.key()) + len(m.startOf(at.next()))
+			m.observe(after, 1, 0, ends)
+			m.observe(before, -1, 0, -ends)
 			*at.value() = after
 		}
 		at = m.join(at).next()
@@ -216,8 +218,8 @@ func (m *Map[V]) Join(right *Map[V]) {
 func (m *Map[V]) handOver(from, to Observer[V]) {
 	for _, f := range m.leaves {
 		for i := range f.leaf.entries {
-			to(f.leaf.entries[i].value, 1, f.leaf.cost(i))
-			from(f.leaf.entries[i].value, -1, -f.leaf.cost(i))
+			to(f.leaf.entries[i].value, 1, f.leaf.cost(i), 0)
+			from(f.leaf.entries[i].value, -1, -f.leaf.cost(i), 0)
 		}
 	}
 }
@@ -264,7 +266,7 @@ func (m *Map[V]) cut(at cursor[V], key []byte) cursor[V] {
 
 func (m *Map[V]) insert(l *leaf[V], index int, key []byte, value V) {
 	l.insert(index, key, value)
-	m.observe(value, 1, l.cost(index))
+	m.observe(value, 1, l.cost(index), 2*len(key))
 }
 
 // join makes the piece part of the one before it if their values are equal, and returns the piece
@@ -274,7 +276,7 @@ func (m *Map[V]) join(at cursor[V]) cursor[V] {
 	if before.leaf == nil || *before.value() != *at.value() {
 		return at
 	}
-	m.observe(*at.value(), -1, -at.leaf.cost(at.index))
+	m.observe(*at.value(), -1, -at.leaf.cost(at.index), -2*len(at.key()))
 	if at.index > 0 {
 		at.leaf.remove(at.index)
 		return before

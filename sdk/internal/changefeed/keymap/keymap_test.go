@@ -33,8 +33,10 @@ func TestMapMatchesAnArray(t *testing.T) {
 	for seed := range uint64(20) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		var model [cells]int
-		var observed [4]int
-		m := New(0, func(value, delta, _ int) { observed[value] += delta })
+		var observed, ends [4]int
+		m := New(0, func(value, delta, _, grown int) {
+			observed[value], ends[value] = observed[value]+delta, ends[value]+grown
+		})
 		for step := range 3000 {
 			longest := 3
 			if step%500 == 499 {
@@ -49,6 +51,11 @@ func TestMapMatchesAnArray(t *testing.T) {
 			}
 			if step%50 == 49 {
 				require.Equal(t, observed, checkPieces(t, m, &model, 0, cells), "seed %d", seed)
+				left := ends
+				for keys, value := range m.Pieces(region.Range{}) {
+					left[value] -= len(keys.Start) + len(keys.End)
+				}
+				require.Zero(t, left, "seed %d", seed)
 				from, to = randomCells(rng, cells)
 				checkPieces(t, m, &model, from, to)
 			}
@@ -102,10 +109,10 @@ func TestSplitMapsEachKeepTheirOwnKeysAndJoinAgain(t *testing.T) {
 	const keys = 1000
 	rng, truth, counts := rand.New(rand.NewPCG(1, 2)), make([]int, keys), [2]int{}
 	name := func(i int) []byte { return fmt.Appendf(nil, "%04d", i) }
-	whole := New(0, func(_, delta, _ int) { counts[0] += delta })
+	whole := New(0, func(_, delta, _, _ int) { counts[0] += delta })
 	for range 200 {
 		cut := 1 + rng.IntN(keys-1)
-		halves := [2]*Map[int]{whole, whole.Split(name(cut), func(_, delta, _ int) { counts[1] += delta })}
+		halves := [2]*Map[int]{whole, whole.Split(name(cut), func(_, delta, _, _ int) { counts[1] += delta })}
 		for side, bounds := range [2][2]int{{0, cut}, {cut, keys}} {
 			for range 20 {
 				from := bounds[0] + rng.IntN(bounds[1]-bounds[0])
@@ -134,7 +141,7 @@ func TestARefilledMapGoesOnAsAnyOther(t *testing.T) {
 		}
 	}
 	taken := 0
-	m := New(0, func(_, _, bytes int) { taken += bytes })
+	m := New(0, func(_, _, bytes, _ int) { taken += bytes })
 	empty := taken
 	m.Set(cellRange(5, 9), 1)
 	taken += m.Refill(starts, values)

@@ -9,7 +9,7 @@ import "errors"
 // reason the stream gains no events: all followers share it, and a relay refuses a kind that it does not know.
 type Abilities uint64
 
-// The abilities. The flags 1, 2, 8 and 128 say other things.
+// The abilities. The flags 1, 2, 8, 128 and 256 say other things.
 const (
 	// CanPromise says that the store may be asked WithPromises.
 	CanPromise Abilities = 4
@@ -17,6 +17,8 @@ const (
 	CanSum Abilities = 16
 	// CanReportAgain says that a range may be Unmapped.
 	CanReportAgain Abilities = 32
+	// CanRankWhole says that it may be asked WithWholeRanks.
+	CanRankWhole Abilities = 64
 )
 
 // Has reports whether a includes an ability.

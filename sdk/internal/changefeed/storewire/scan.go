@@ -104,7 +104,8 @@ type Answer struct {
 	// Full says that the answer ended for want of room for changes.
 	Full bool
 	// Ranked and Promising say that the parts have Rank and Proof, which they may only if the scan asked for those.
-	Ranked, Promising bool
+	// Without WholeRanks only a ShortRank is sent.
+	Ranked, Promising, WholeRanks bool
 	// Summed says that each part is a whole range asked for, and that Sum is of the keys that the store owns in them.
 	Summed    bool
 	Sum       Sum
@@ -156,7 +157,7 @@ func (s *Scan) Decode(body []byte) error {
 }
 
 // The flags of an encoded Answer. All others are Abilities.
-const fullFlag, rankedFlag, promisingFlag, summedFlag = 1, 2, 8, 128
+const fullFlag, rankedFlag, promisingFlag, summedFlag, wholeRanksFlag = 1, 2, 8, 128, 256
 
 // AppendAnswer appends a, without a frame's header.
 func AppendAnswer(buf []byte, a *Answer) []byte {
@@ -173,6 +174,9 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 	if a.Summed {
 		flags |= summedFlag
 	}
+	if a.WholeRanks {
+		flags |= wholeRanksFlag
+	}
 	buf = wire.AppendUints(buf, a.Run, a.Position, uint64(a.Tick), uint64(a.Covered), flags, uint64(len(a.Parts)))
 	buf = wire.AppendBytes(wire.AppendBytes(buf, a.Next), []byte(a.Failure))
 	if a.Summed {
@@ -185,8 +189,10 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 		for _, hold := range p.Holds {
 			buf = wire.AppendUints(wire.AppendBytes(buf, []byte(hold.Key)), hold.Txn, uint64(hold.After))
 		}
-		if a.Ranked {
-			buf = wire.AppendUints(buf, uint64(p.Rank))
+		if a.WholeRanks {
+			buf = wire.AppendUints(buf, p.Rank.version, p.Rank.confVer, p.Rank.term)
+		} else if a.Ranked {
+			buf = wire.AppendUints(buf, uint64(p.Rank.Short()))
 		}
 		if a.Promising {
 			buf = wire.AppendBytes(buf, []byte(p.Proof))
@@ -201,8 +207,8 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 	*a = Answer{Cursor: Cursor{d.Uint(), d.Uint()}, Tick: region.Timestamp(d.Uint())}
 	a.Covered = int(min(d.Uint(), uint64(len(s.Ranges))))
 	flags := d.Uint()
-	a.Full, a.Ranked = flags&fullFlag != 0, flags&rankedFlag != 0
-	a.Abilities, a.Promising = Abilities(flags&^(fullFlag|rankedFlag|promisingFlag|summedFlag)), flags&promisingFlag != 0
+	a.Full, a.Ranked, a.WholeRanks = flags&fullFlag != 0, flags&rankedFlag != 0, flags&wholeRanksFlag != 0
+	a.Abilities, a.Promising = Abilities(flags&^(fullFlag|rankedFlag|promisingFlag|summedFlag|wholeRanksFlag)), flags&promisingFlag != 0
 	a.Parts = make([]Part, 0, min(d.Uint(), 2*MaxRanges))
 	// Next is kept for the following scan, and must not keep the changes in memory.
 	a.Next, a.Failure = bytes.Clone(d.Bytes()), string(d.Bytes())
@@ -217,8 +223,10 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 		for holds := d.Uint(); holds > 0 && d.Err() == nil; holds-- {
 			p.Holds = append(p.Holds, holdtree.Hold{Key: string(d.Bytes()), Txn: d.Uint(), After: region.Timestamp(d.Uint())})
 		}
-		if a.Ranked {
-			p.Rank = min(Rank(d.Uint()), MaxRank)
+		if a.WholeRanks {
+			p.Rank = RankOf(region.Epoch{Version: d.Uint(), ConfVer: d.Uint()}, d.Uint())
+		} else if a.Ranked {
+			p.Rank = min(ShortRank(d.Uint()), MaxShortRank).Rank()
 		}
 		if a.Promising {
 			p.Proof = Proof(d.Bytes())
