@@ -16,7 +16,6 @@
 | JL6 | Every region past version 2²³ gets the highest rank, whatever its term |
 | JL8 | The leader keeps every claim of a survey on the heap, with its keys |
 | JV2 | Only 256 refused ranges are remembered for an heir's next tick |
-| JM2 | A piece with short keys is priced too low to count as long work |
 | JC3 | The health check's deadline is fixed, while a read's follows the network |
 | JO3 | A replica with no room answers `ErrInvalid`, so the client tries no other |
 | JU2 | A drain is refused if any region cannot move, and the survey advises one for the sake of the others |

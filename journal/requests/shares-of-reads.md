@@ -22,6 +22,6 @@ A gateway can still be slow or short of cores, so the client has the last word.
 
 ## A replica's turns
 
-Turns stay in one heap. A connection's work is priced at the number of its party's connections that are waiting, which gives each party one share without a second level of queues. A party is a certificate's holder. The cluster's own connections are one party, whose work is divided by the number of the others, so it has half. Light connections still go first.
+Turns stay in one heap. A connection's work is priced by its party's part of the connections that are waiting, which gives each party one share without a second level of queues. A party is a certificate's holder. The cluster's own connections are one party, whose work is divided by the number of the others, so it has half. Light connections still go first.
 
 Without TLS a client's own word makes it part of the cluster. With TLS its role does.

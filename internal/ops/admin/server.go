@@ -121,7 +121,7 @@ func (s *Server) limited(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		own := s.running.Of(security.PeerOf(r.Context()).Claimant())
 		if !own.TryAcquire(1) {
-			http.Error(w, fmt.Sprintf("overloaded: this caller has its share of the %d requests that may be in progress", maxRequests), http.StatusTooManyRequests)
+			port.RefuseForOverload(w, r, fmt.Sprintf("this caller has its share of the %d requests that may be in progress", maxRequests))
 			return
 		}
 		defer own.Release(1)

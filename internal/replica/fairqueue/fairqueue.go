@@ -23,7 +23,7 @@ const (
 	// A store is light while it is at most lightBurst ahead of that rate, and waits past heavyBurst.
 	lightBurst, heavyBurst = 4 * time.Millisecond, 128 * time.Millisecond
 
-	// Work that costs over longStep is one split or merge, whose last step delays everybody. It has a second
+	// Work that costs over longStep, or is in parts, is one split or merge, whose last step delays everybody. It has a second
 	// bucket, which keeps that to about a hundredth of the time.
 	longStep     = 320 << 10
 	longStepRate = 2 << 20
@@ -50,7 +50,11 @@ type Step[T any] struct {
 	// Rest is the cost of the steps that follow this one as parts of the same work. They must all be added together.
 	// Such work waits for its store's buckets only before it begins, and only one store has any under way.
 	Rest int
+	// InParts marks the steps of such work, even if it has only one. Their cost says little of how long the last takes.
+	InParts bool
 }
+
+func (s *Step[T]) isLong() bool { return s.InParts || s.Cost+s.Rest > longStep }
 
 // Store is one store's account.
 type Store[T any] struct {
@@ -75,7 +79,7 @@ func timeAt(rate, cost int) time.Duration {
 // due returns when the buckets allow the store's next step.
 func (s *Store[T]) due(now time.Time) time.Time {
 	wait := s.all.Debt(now) - heavyBurst
-	if s.steps[0].Cost+s.steps[0].Rest > longStep {
+	if s.steps[0].isLong() {
 		wait = max(wait, s.long.Debt(now)-longStepBurst)
 	}
 	return now.Add(wait)
@@ -174,7 +178,7 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 		step = s.steps[0]
 		s.steps[0], s.steps, s.bytes = Step[T]{}, s.steps[1:], s.bytes-step.Bytes
 		if q.midway != s {
-			s.charge(now, shared, step.Cost+step.Rest)
+			s.charge(now, shared, &step)
 		}
 		if step.Rest > 0 {
 			q.midway = s
@@ -198,13 +202,14 @@ func (q *Queue[T]) window() int {
 	return window + windowPerStore*len(q.turns)
 }
 
-func (s *Store[T]) charge(now time.Time, shared bool, cost int) {
+func (s *Store[T]) charge(now time.Time, shared bool, first *Step[T]) {
+	cost := first.Cost + first.Rest
 	if !shared {
 		// Capacity that nobody else wanted is free.
 		s.all, s.long = bucket.Bucket{}, bucket.Bucket{}
 	}
 	s.all.Charge(now, timeAt(storeRate, min(cost, longStep)), longStepDebt)
-	if cost > longStep {
+	if first.isLong() {
 		s.long.Charge(now, timeAt(longStepRate, cost), longStepDebt)
 	}
 }

@@ -124,7 +124,7 @@ func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messag
 		if part.Part.Total > 0 {
 			command.kind, command.payload = state.SplitPart, state.AppendSplitPart(nil, split, part.Part.Total, part.Part.First, part.Payload)
 		}
-		steps[i] = heavyStep{Item: command, Cost: part.Cost(), Rest: rest}
+		steps[i] = heavyStep{Item: command, Cost: part.Cost(), Rest: rest, InParts: part.Part.Total > 0}
 		if rest += part.Cost(); part.Part.First == 0 {
 			split, rest = split+1, 0
 		}

@@ -187,3 +187,22 @@ func TestSplitsThatAreSlowToApplyGetFewerTurns(t *testing.T) {
 	require.Greater(t, savedIn(time.Second, false), 15)
 	require.Less(t, savedIn(time.Second, true), 8)
 }
+
+func TestASplitThatIsSentOverAndOverIsPacedHoweverShortItIs(t *testing.T) {
+	for _, pieces := range []int{wire.WholeBatchReports + 1, 3000} {
+		synctest.Test(t, func(t *testing.T) {
+			// That is about 6,000 a second, beside the first three seconds' worth.
+			const seconds, allowed = 2, 33_000
+			a, split, judged := newApplier(t), splitOf(1, 1, pieces, 0), -pieces
+			for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(10 * time.Millisecond) {
+				if a.heavy.queue.Store(1, time.Now()).Bytes() == 0 {
+					a.report(split)
+					judged += pieces
+				}
+				a.report(splitOf(2, 100_000, 1, 0))
+				a.finish()
+			}
+			require.InEpsilon(t, allowed, judged, 0.15)
+		})
+	}
+}

@@ -64,7 +64,7 @@ func New(limits Limits, work func([]*Job)) *Budget {
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
 	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes
-	b.lanes[small].parties, b.lanes[large].parties = parties{}, parties{}
+	b.lanes[small].parties.waiting, b.lanes[large].parties.waiting = map[party]int{}, map[party]int{}
 	return b
 }
 

@@ -80,6 +80,12 @@ func (b *Budget) pushAndRun(l *lane, jobs ...*Job) {
 	}
 }
 
+type paidKey struct{}
+
+// Paid returns the context of a call that has had a turn for its first part. Its next job is never refused, or a crowd's
+// calls would each be worked on, and none answered. The caller must bound the number of such calls.
+func Paid(ctx context.Context) context.Context { return context.WithValue(ctx, paidKey{}, true) }
+
 // Do sets a job's Client and Done, and waits for its round. If that has not begun by the deadline,
 // unless that is zero, the job is refused as overloaded.
 func (c *Client) Do(ctx context.Context, job *Job, deadline time.Time) error {
@@ -90,7 +96,7 @@ func (c *Client) Do(ctx context.Context, job *Job, deadline time.Time) error {
 	b.unlock()
 
 	var late <-chan time.Time
-	if !deadline.IsZero() {
+	if !deadline.IsZero() && ctx.Value(paidKey{}) == nil {
 		late = time.After(time.Until(deadline))
 	}
 	cause := errBusy

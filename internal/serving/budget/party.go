@@ -22,31 +22,35 @@ func (c *Client) ServeCluster() {
 	c.party = ownParty
 }
 
-// parties counts the connections of each that have jobs waiting in one lane.
-type parties map[party]int
+// parties counts the connections that have jobs waiting in one lane, of each party and of all.
+type parties struct {
+	waiting map[party]int
+	all     int
+}
 
-func (p parties) enter(q *queue) {
+func (p *parties) enter(q *queue) {
 	q.party = q.client.party
-	p[q.party]++
+	p.waiting[q.party]++
+	p.all++
 }
 
-func (p parties) leave(q *queue) {
-	if p[q.party]--; p[q.party] == 0 {
-		delete(p, q.party)
+func (p *parties) leave(q *queue) {
+	p.all--
+	if p.waiting[q.party]--; p.waiting[q.party] == 0 {
+		delete(p.waiting, q.party)
 	}
 }
 
-// price returns what some work of q's counts for, in the order of turns.
-func (p parties) price(q *queue, work time.Duration) time.Duration {
-	sharers, others := p[q.party], len(p)
-	if sharers > 0 {
-		others--
-	}
+// price returns what some work of q's counts for, in the order of turns. That is the work itself if only its party waits.
+func (p *parties) price(q *queue, work time.Duration) time.Duration {
 	if len(q.jobs) == 0 {
-		sharers++
+		p.enter(q)
+		defer p.leave(q)
 	}
-	if work *= time.Duration(sharers); q.party.own {
-		return work / time.Duration(max(others, 1))
+	count := len(p.waiting)
+	factor := float64(p.waiting[q.party]*count) / float64(p.all)
+	if q.party.own && count > 1 {
+		factor /= float64(count - 1)
 	}
-	return work
+	return time.Duration(float64(work) * factor)
 }

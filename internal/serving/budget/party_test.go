@@ -46,7 +46,7 @@ func TestATenantGainsNoTurnsByOpeningMoreConnections(t *testing.T) {
 			requireEqualWork(t, many, r.crowd(2, cost, func(_ int, c *Client) { c.Claim(holder(2)) }))
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			require.Equal(t, 2, len(r.lanes[small].parties)+len(r.lanes[large].parties))
+			require.Equal(t, 2, len(r.lanes[small].parties.waiting)+len(r.lanes[large].parties.waiting))
 		})
 	}
 }

@@ -2,6 +2,7 @@ package port
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,22 @@ func hadTurn(ctx context.Context, client *budget.Client, cost, patience time.Dur
 
 // passedKey holds whether a request on a connection of Web has gone without a turn in the budget.
 type passedKey struct{}
+
+const (
+	// A refusal costs refusalCost, and drainByteCost for each byte of the body. net/http reads up to drainedBytes of that, whatever the answer says.
+	refusalCost, drainByteCost, drainedBytes = 120 * time.Microsecond, 3 * time.Nanosecond, 256 << 10
+	refusalPatience                          = time.Second
+)
+
+// RefuseForOverload answers a request on Web once that has been paid for, so that a crowd which retries at once is paced too.
+func RefuseForOverload(w http.ResponseWriter, r *http.Request, cause string) {
+	unread := int64(drainedBytes)
+	if r.ContentLength >= 0 {
+		unread = min(r.ContentLength, unread)
+	}
+	PaceRequest(r.Context(), refusalCost+time.Duration(unread)*drainByteCost, refusalPatience)
+	http.Error(w, "overloaded: "+cause, http.StatusTooManyRequests)
+}
 
 // PaceRequest has a request on Web wait for its turn in the budget, or else for a spare one.
 func PaceRequest(ctx context.Context, cost, patience time.Duration) {
