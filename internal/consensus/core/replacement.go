@@ -48,11 +48,12 @@ func (r *reconfiguration) removeReplaced() {
 		if id == 0 || m.Joining || r.servedIn[m.ID] != r.raft.state.Term || !r.detector.responsive(m.ID) || r.clock.now < r.nextRemoval {
 			continue
 		}
-		r.nextRemoval = r.clock.now + changeTicks
 		r.remove(id, func(err error) {
-			if r.nextRemoval = r.clock.now + changeTicks; err != nil {
+			if err != nil {
+				r.nextRemoval = r.clock.now + changeTicks
 				r.logger.Warn("cannot yet remove a member that has been replaced", "replica", id, "error", err)
 			}
 		})
+		return
 	}
 }
