@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"quarry.example/quarry/server/internal/consensus/quorumtime"
+)
 
 // Stamp returns the time for a new entry, in Unix milliseconds. A minority of the voters' clocks
 // cannot move it: see package quorumtime. It does not take the Node's lock.
@@ -9,8 +13,8 @@ func (n *Node) Stamp() int64 {
 	return n.clock.Stamp(now.UnixMilli(), now.Sub(n.opened))
 }
 
-// TimeDoubts counts the calls of Stamp whose answer may have been well behind the date.
-func (n *Node) TimeDoubts() uint64 { return n.clock.Doubts() }
+// TimeDoubts tells of the calls of Stamp whose answer may have been well behind the date.
+func (n *Node) TimeDoubts() quorumtime.Doubts { return n.clock.Doubts() }
 
 // FollowStamp takes the time of each entry, as it is applied.
 func (n *Node) FollowStamp(stamp int64) { n.clock.Follow(stamp, time.Since(n.opened)) }

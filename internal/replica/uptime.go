@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/consensus/quorumtime"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/serving/framedserver"
@@ -18,8 +19,17 @@ type stopwatch struct {
 	served time.Duration
 	looked time.Time
 	uptime int64
-	// doubts is how often this replica had doubted the time, when it last proposed a tick or followed another.
-	doubts uint64
+	// doubts are this replica's of the time, when it last proposed a tick or followed another.
+	doubts quorumtime.Doubts
+}
+
+// tick returns the payload of one, which tells of the doubts that are new.
+func (w *stopwatch) tick(doubts quorumtime.Doubts) []byte {
+	var slowSince int64
+	if doubts.Jumps != w.doubts.Jumps {
+		slowSince = max(doubts.SlowSince, 1)
+	}
+	return wire.AppendUints(nil, uint64(w.uptime), rules.Bit(doubts.Stamps != w.doubts.Stamps), uint64(slowSince))
 }
 
 // look takes the uptime that had been applied by now. A tick carries no time over, since a lease of three must last two whole periods.
@@ -57,7 +67,7 @@ func (s *Server) countUptime(ctx context.Context) {
 		}
 		// A tick that is lost only delays expiry.
 		doubts := s.node.TimeDoubts()
-		if _, err := s.writes.Write(ctx, state.Tick, wire.AppendUints(nil, uint64(watch.uptime), rules.Bit(doubts != watch.doubts))); err == nil {
+		if _, err := s.writes.Write(ctx, state.Tick, watch.tick(doubts)); err == nil {
 			watch.doubts = doubts
 			watch.look(s.state.Uptime(), time.Now(), true)
 		}

@@ -45,3 +45,28 @@ func TestNoFeedStartsFromATimeAtWhichTimestampsWereBehind(t *testing.T) {
 	c.Quarry("subscription", "create", "earlier", "--after", before.Time().Add(-time.Minute).Format(time.RFC3339))
 	c.Quarry("subscription", "create", "since", "--after=0s")
 }
+
+func TestNoFeedStartsFromATimeAtWhichMostClocksWereSetBack(t *testing.T) {
+	t.Parallel()
+	c := startClockedCluster(t)
+	c.awaitTime(c.clocks[0])
+	for _, clock := range c.clocks {
+		clock.Step(-time.Minute)
+	}
+	require.Eventually(t, func() bool {
+		offset, err := c.Client.ClockOffset(t.Context())
+		return err == nil && offset < -30*time.Second
+	}, harness.Patience, 10*time.Millisecond)
+	then := time.Now()
+	for _, clock := range c.clocks {
+		clock.Step(time.Minute)
+	}
+	var limits client.RetentionLimits
+	require.Eventually(t, func() bool {
+		limits, _ = c.Client.RetentionLimits(t.Context())
+		return limits.BehindUntil.Time().After(then)
+	}, harness.Patience, 10*time.Millisecond)
+
+	harness.Fails(t, fmt.Sprint("give a timestamp instead, such as ", uint64(limits.BehindFrom)), c.Aimed("subscription", "create", "late", "--after", then.Format(time.RFC3339Nano))...)
+	c.Quarry("subscription", "create", "advised", fmt.Sprint("--after=", limits.BehindFrom))
+}

@@ -26,7 +26,20 @@ type Clock struct {
 	followed int64
 	// agreed says that a majority of the clocks has borne last out since this process began, so that it lacks no time.
 	agreed bool
-	doubts uint64
+	doubts Doubts
+	// setBackAt is when the time was last set back, on the monotonic clock.
+	setBackAt time.Duration
+}
+
+// Doubts tell of stamps that may have been behind the date by more than Lateness.
+type Doubts struct {
+	// Stamps counts those of which that was known at the time. After a restart, a slow clock beside a right one
+	// cannot be told from a right one beside a fast one.
+	Stamps uint64
+	// Jumps counts the times that most clocks jumped ahead, which may have been to set them right.
+	// SlowSince is the stamp from which they may have been slow, before the last.
+	Jumps     uint64
+	SlowSince int64
 }
 
 // origin returns what a clock read when the monotonic one was at 0. It does not round: the Clock keeps the latest of many
@@ -102,12 +115,14 @@ func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	if last := origin(stamp, elapsed); last.After(c.last) || stamp < c.followed {
 		c.last = last
 	}
+	if stamp < c.followed-Lateness.Milliseconds() {
+		c.setBackAt = elapsed
+	}
 	c.followed = stamp
 }
 
-// Doubts counts the stamps that may have been behind by more than Lateness. After a restart, a slow clock beside a right one
-// cannot be told from a right one beside a fast one.
-func (c *Clock) Doubts() uint64 {
+// Doubts returns those since this process began.
+func (c *Clock) Doubts() Doubts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.doubts
@@ -130,7 +145,11 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 		slices.SortFunc(known, time.Time.Compare)
 		reached, unpassed := known[len(known)-majority], known[majority-1]
 		if c.last.After(unpassed.Add(Lateness)) {
-			c.last = unpassed
+			c.last, c.setBackAt = unpassed, elapsed
+		}
+		if c.agreed && reached.After(c.last.Add(Lateness)) {
+			c.doubts.Jumps++
+			c.doubts.SlowSince = c.at(c.setBackAt)
 		}
 		c.last = later(c.last, reached)
 		c.agreed = c.agreed || unpassed.Sub(reached) <= Lateness
@@ -144,7 +163,7 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 			c.last = later(c.last, mine)
 		}
 		if !c.agreed && unpassed.After(c.last.Add(Lateness)) {
-			c.doubts++
+			c.doubts.Stamps++
 		}
 	}
 	return c.at(elapsed)

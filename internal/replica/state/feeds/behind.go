@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"cmp"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -12,10 +13,15 @@ import (
 type behind struct{ from, until region.Timestamp }
 
 // NoteClocks comes before a Tick, from version 9. doubted says that the leader has not been sure of the time since the last.
-func (t *Table) NoteClocks(s rules.Step, doubted bool) {
+// slowSince, unless 0, says that the clocks have just jumped ahead, and from when they may have been slow.
+func (t *Table) NoteClocks(s rules.Step, doubted bool, slowSince int64) {
 	b := &t.behind
 	if b.until != 0 && b.until < t.Retention {
 		*b = behind{}
+	}
+	if slowSince != 0 {
+		since := region.TimestampAt(time.UnixMilli(slowSince))
+		*b = behind{from: min(cmp.Or(b.from, since), since)}
 	}
 	switch {
 	case doubted && b.from == 0:
