@@ -24,7 +24,12 @@ func (c *Client) Backup(ctx context.Context, to io.Writer) error {
 // BackupAndKeep is Backup that then calls keep, to make the copy durable. The cluster's monitoring counts the backup
 // as taken only if that succeeds.
 func (c *Client) BackupAndKeep(ctx context.Context, to io.Writer, keep func() error) error {
-	if err := c.fetchBackup(ctx, to); err != nil {
+	begun, err := c.fetchBackup(ctx, anyReplica, to)
+	if !begun && errors.Is(err, ErrInvalid) {
+		// That follower has no room for the snapshot, and reads would stay with it.
+		_, err = c.fetchBackup(ctx, leaderOnly, to)
+	}
+	if err != nil {
 		return err
 	}
 	if err := keep(); err != nil {
@@ -37,7 +42,7 @@ func (c *Client) BackupAndKeep(ctx context.Context, to io.Writer, keep func() er
 
 // fetchBackup tries again until the first byte. The Timeout limits when a try may start, since a good one may take longer.
 // It begins again at the first failure, which may come late.
-func (c *Client) fetchBackup(ctx context.Context, to io.Writer) error {
+func (c *Client) fetchBackup(ctx context.Context, from audience, to io.Writer) (begun bool, err error) {
 	trying, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(c.config.Timeout) })
@@ -45,7 +50,7 @@ func (c *Client) fetchBackup(ctx context.Context, to io.Writer) error {
 	defer limit.Stop()
 	var outcome, cause error
 	beat := &pulse{patience: topology.StallAfter}
-	err := c.persist(trying, anyReplica, beat, func(ctx context.Context, conn *grpc.ClientConn) error {
+	err = c.persist(trying, from, beat, func(ctx context.Context, conn *grpc.ClientConn) error {
 		limit.Stop()
 		var first *quarryv1.BackupResponse
 		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{WillConfirm: true})
@@ -64,9 +69,9 @@ func (c *Client) fetchBackup(ctx context.Context, to io.Writer) error {
 		return nil
 	})
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
-		return tooLate(ctx, cmp.Or(c.pool.look().Reader.Err, cause))
+		return false, tooLate(ctx, cmp.Or(c.pool.look().choice(from).Err, cause))
 	}
-	return cmp.Or(err, outcome)
+	return err == nil, cmp.Or(err, outcome)
 }
 
 func copyBackup(to io.Writer, response *quarryv1.BackupResponse, rest quarryv1.ClusterService_BackupClient) error {
