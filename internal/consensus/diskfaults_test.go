@@ -49,6 +49,29 @@ func TestADiskThatCannotTakeTheLeadersSnapshotEndsRun(t *testing.T) {
 	r.stop = nil
 }
 
+func TestAReplicaWithNoRoomForABackupSaysSoUntilItHasSome(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t, 1)[0]
+	require.NoError(t, r.stop())
+	folder, err := disk.Lock(r.config.Dir)
+	require.NoError(t, err)
+	app := &counter{}
+	node, err := open(r.config.withDefaults(), app, crampedFolder{folder})
+	require.NoError(t, err)
+	node.unlock = folder.Unlock
+	node.config.Dir = filepath.Join(t.TempDir(), "missing") // The real disk has room, so it must not be asked yet.
+	r.run(node, app)
+	eventually(t, func() bool {
+		_ = r.write(1) // A backup needs a new snapshot only after a write.
+		_, err = node.Backup(t.Context(), io.Discard)
+		return err != nil && strings.Contains(err.Error(), "no room")
+	})
+	require.Contains(t, node.CheckHealth(t.Context()).Reason, "its disk has no room")
+
+	require.NoError(t, os.Mkdir(node.config.Dir, 0o700))
+	require.NotContains(t, node.CheckHealth(t.Context()).Reason, "room")
+}
+
 // tidiedFolder has someone delete the first snapshots that are written to it, before they are whole.
 type tidiedFolder struct {
 	disk.Folder

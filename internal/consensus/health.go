@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
 const (
@@ -29,7 +31,7 @@ type Health struct {
 	Unreachable []uint64
 }
 
-// CheckHealth tries a read, so that its verdict rests on nothing from before the call.
+// CheckHealth tries a read, so that its verdict rests on no answer from before the call.
 func (n *Node) CheckHealth(ctx context.Context) Health {
 	health, answered := unlessCoreHangs(n, func() Health { return n.checkHealth(ctx) })
 	if !answered {
@@ -41,18 +43,25 @@ func (n *Node) CheckHealth(ctx context.Context) Health {
 func (n *Node) checkHealth(ctx context.Context) Health {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
+	before := n.Status()
 	_, readErr := n.Barrier(ctx)
+	cramped := before.RoomNeeded > 0 && !n.hasRoomFor(before.RoomNeeded)
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	status := n.core.Status()
-	health := diagnose(status, readErr == nil)
+	// Where a read takes longer than the check, those that began earlier and ended during it count in its place.
+	onlyDistant := errors.Is(readErr, context.DeadlineExceeded) && status.ReadsFlow && status.Applied >= before.ReadIndex
+	health := diagnose(status, readErr == nil || onlyDistant)
 	var reasons []string
 	if health.Reason != "" {
 		reasons = append(reasons, health.Reason)
 	}
 	if n.files.hangs() {
 		reasons = append(reasons, snapshotHangs)
+	}
+	if cramped {
+		reasons = append(reasons, fmt.Sprintf("its disk has no room for a snapshot, without which it will stop: see that %d MiB are free", before.RoomNeeded>>20+1))
 	}
 	if status.MemberFileTrouble != nil {
 		reasons = append(reasons, status.MemberFileTrouble.Error())
@@ -65,6 +74,11 @@ func (n *Node) checkHealth(ctx context.Context) Health {
 	}
 	health.Reason = strings.Join(reasons, "; ")
 	return health
+}
+
+func (n *Node) hasRoomFor(bytes int64) bool {
+	free, err := disk.Free(n.config.Dir)
+	return err == nil && free >= bytes
 }
 
 func diagnose(s Status, canRead bool) Health {

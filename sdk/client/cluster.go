@@ -106,7 +106,7 @@ func (c *Client) RemoveMember(ctx context.Context, id uint64) error {
 	return err
 }
 
-// TransferLeader hands leadership to a member, or to the voter furthest ahead if id is 0.
+// TransferLeader hands leadership to a member, or to the voter that can serve soonest if id is 0.
 func (c *Client) TransferLeader(ctx context.Context, id uint64) error {
 	_, err := onLeader(ctx, c, clusterClient.TransferLeader, &quarryv1.TransferLeaderRequest{Id: id})
 	return err

@@ -27,6 +27,8 @@ type leaderMonitor struct {
 	writer   *logWriter
 	transfer *leaderTransfer
 	slowness *slowness
+	// replaying says that this replica does not serve yet, and has a snapshot to load or a backlog to apply first.
+	replaying func() bool
 
 	// keptUpAt is when no follower was last known to be ahead of this leader's disk.
 	keptUpAt int
@@ -40,6 +42,7 @@ type leaderMonitor struct {
 
 // tick returns the reason to step down, if there is one.
 func (l *leaderMonitor) tick() (reason string) {
+	l.checkReplay()
 	l.checkApplying()
 	l.checkWaits()
 	hasQuorum, writing := l.detector.checkQuorum(l.members.current), l.writer.writeTicks()
@@ -64,6 +67,19 @@ func (l *leaderMonitor) tick() (reason string) {
 		}
 	}
 	return ""
+}
+
+// checkReplay hands over to a voter that can take writes now. An election cannot see to that, since the longest log must win it.
+func (l *leaderMonitor) checkReplay() {
+	if !l.replaying() {
+		return
+	}
+	id, _ := l.transfer.bestSuccessor()
+	if !l.slowness.serves(id) || l.transfer.checkSuccessor(id) != nil {
+		return
+	}
+	l.logger.Info("handing over because this replica is still replaying its log", "to", id)
+	l.transfer.request(id, func(error) {})
 }
 
 func (l *leaderMonitor) checkWaits() {

@@ -18,6 +18,7 @@ type leaderTransfer struct {
 	members  *members
 	timeout  *electionTimeout
 	detector *failureDetector
+	slowness *slowness
 
 	pending *pendingTransfer
 	// timeoutNow is the leader's message to this successor, retried until timeoutNowUntil.
@@ -72,21 +73,31 @@ func (t *leaderTransfer) checkSuccessor(id uint64) error {
 		return Refused("replica %d is not a voting member", id)
 	case !t.detector.responsive(id):
 		return Refused("replica %d is not answering", id)
-	case t.raft.matches()[id]+maxSuccessorLag < t.raft.state.Commit:
+	case t.lags(t.raft.matches()[id]):
 		return Refused("replica %d is still catching up", id)
 	}
 	return nil
 }
 
-// bestSuccessor is the other voter with the longest log, and among equals the one that answered last.
+// candidates are the other voters that answer. Those that do not serve yet count only if none does that could take over.
+func (t *leaderTransfer) candidates() []uint64 {
+	answering := t.members.current.voters(func(id uint64) bool { return id != t.raft.id && t.detector.responsive(id) })
+	matches := t.raft.matches()
+	ready := slices.DeleteFunc(slices.Clone(answering), func(id uint64) bool { return !t.slowness.serves(id) || t.lags(matches[id]) })
+	if len(ready) > 0 {
+		return ready
+	}
+	return answering
+}
+
+func (t *leaderTransfer) lags(match uint64) bool { return match+maxSuccessorLag < t.raft.state.Commit }
+
+// bestSuccessor is the candidate with the longest log, and among equals the one that answered last.
 func (t *leaderTransfer) bestSuccessor() (id, match uint64) {
 	matches, heard := t.raft.matches(), t.detector.lastHeard
-	for _, m := range t.members.current.Members {
-		if m.Learner || m.ID == t.raft.id || !t.detector.responsive(m.ID) {
-			continue
-		}
-		if id == raft.None || matches[m.ID] > match || matches[m.ID] == match && heard[m.ID] > heard[id] {
-			id, match = m.ID, matches[m.ID]
+	for _, other := range t.candidates() {
+		if id == raft.None || matches[other] > match || matches[other] == match && heard[other] > heard[id] {
+			id, match = other, matches[other]
 		}
 	}
 	return id, match
@@ -97,7 +108,7 @@ func (t *leaderTransfer) bestSuccessor() (id, match uint64) {
 func (t *leaderTransfer) nextInTurn() uint64 {
 	_, best := t.bestSuccessor()
 	matches := t.raft.matches()
-	ids := t.members.current.voters(func(id uint64) bool { return id != t.raft.id && t.detector.responsive(id) && matches[id] == best })
+	ids := slices.DeleteFunc(t.candidates(), func(id uint64) bool { return matches[id] != best })
 	if len(ids) == 0 {
 		return raft.None
 	}

@@ -38,6 +38,8 @@ type reads struct {
 	confirmed uint64
 	// confirmedAt is when the latest request that has been answered was sent.
 	confirmedAt int
+	// answeredAt is when the last answer came that a read could have waited for.
+	answeredAt int
 }
 
 type readRequest struct{ id, term, leader uint64 }
@@ -55,7 +57,14 @@ func (r *reads) add(done func(index uint64, err error)) {
 		return
 	}
 	r.lastID++
-	r.waiting = append(r.waiting, read{id: r.lastID, deadline: r.clock.now + r.timeout.quorumTicks() + readTicks, done: done})
+	r.waiting = append(r.waiting, read{id: r.lastID, deadline: r.clock.now + r.patience(), done: done})
+}
+
+func (r *reads) patience() int { return r.timeout.quorumTicks() + readTicks }
+
+// flow reports whether requests are still being answered in time. On a slow network several are always under way.
+func (r *reads) flow() bool {
+	return r.confirmed != 0 && r.clock.since(r.answeredAt) <= 2*readRetryTicks
 }
 
 // advance requests an index for the reads that have none, and completes those whose index is applied.
@@ -101,6 +110,9 @@ func (r *reads) confirm(answer *pb.Message) {
 	id := binary.LittleEndian.Uint64(context[8:])
 	sentAt := int(binary.LittleEndian.Uint64(context[16:]))
 	r.confirmedAt = max(r.confirmedAt, sentAt)
+	if r.clock.since(sentAt) < r.patience() {
+		r.answeredAt = r.clock.now
+	}
 	r.observeRTT(sentAt)
 	for i := range r.waiting {
 		if w := &r.waiting[i]; w.id <= id && w.index == 0 {

@@ -31,6 +31,8 @@ type Standing struct {
 	Slow  bool          `json:",omitempty"`
 	// CostOfLeading is the wait at which it handed over, unless it has been slow since.
 	CostOfLeading time.Duration `json:",omitempty"`
+	// Unready says that it does not serve. Unlike the others, it is as fresh as the probe.
+	Unready bool `json:",omitempty"`
 }
 
 // Slowness describes a voter that is clearly slower than another.
@@ -90,11 +92,18 @@ func (s *slowness) standing(id uint64) Standing {
 	return Standing{}
 }
 
+// serves reports whether another voter has lately said that it does.
+func (s *slowness) serves(id uint64) bool {
+	heard, found := s.others[id]
+	return found && s.clock.since(heard.at) <= int(waitWindow/TickInterval) && !heard.Unready
+}
+
 func (s *slowness) tick() {
 	if !s.raft.isLeader() {
 		s.windowsLed = 0
 	}
 	s.writing, s.ticks = s.writing+max(s.writer.writeTicks(), s.writer.lastTicks, 1)-1, s.ticks+1
+	s.own.Unready = !s.serving()
 	ended, ok := s.prober.tick(s.own)
 	if !ok {
 		return

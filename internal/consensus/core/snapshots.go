@@ -44,6 +44,8 @@ type snapshots struct {
 	current SnapshotFile
 	// damaged says that current has failed its checksum, or cannot be read.
 	damaged bool
+	// roomNeeded is 0 unless the last snapshot found no room, and then about its size.
+	roomNeeded int64
 	// received is the leader's snapshot, while Raft decides whether to install it.
 	received  *SnapshotFile
 	writing   bool
@@ -80,7 +82,7 @@ func (s *snapshots) start(found SnapshotFile, logBytes int64) {
 // setCurrent makes file the current snapshot, and discards the last.
 func (s *snapshots) setCurrent(file SnapshotFile) {
 	s.discard(s.current.name)
-	s.current, s.damaged = file, false
+	s.current, s.damaged, s.roomNeeded = file, false, 0
 	// This weighs the cores that snapshots take against the time to restart: see journal/map/rarer-snapshots.md.
 	// The jitter keeps replicas that share a disk from writing together.
 	least := max(s.minLogBytes, file.bytes*2/3)
@@ -150,6 +152,7 @@ func (s *snapshots) tick() {
 			switch {
 			case noRoom:
 				s.writing, s.logBytes = false, s.logBytes+logBytes
+				s.roomNeeded = s.current.bytes + s.logBytes
 				s.answerPins(Refused("replica %d has no room on its disk for the snapshot that a backup is made from: make room soon, since it will need one of its own", s.raft.id))
 			case vanished:
 				s.writeAgain()

@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
@@ -46,6 +47,13 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
+}
+
+// Free returns how many bytes the file system of a path has left.
+func Free(path string) (bytes int64, err error) {
+	var stat syscall.Statfs_t
+	err = syscall.Statfs(path, &stat)
+	return int64(stat.Bavail * uint64(stat.Bsize)), os.NewSyscallError("statfs", err)
 }
 
 // LockFile is the file by which processes exclude each other from a Dir.

@@ -27,6 +27,9 @@ import (
 // observeTimeout is how long a frozen server can hold up an observation.
 const observeTimeout = 1500 * time.Millisecond
 
+// observeReads is how many reads it allows for besides: those that it makes in turn, and the tries that a client gives up on a slow network.
+const observeReads = 12
+
 // slowestListed is how many of its slowest subscribers each feed server is asked for.
 const slowestListed = 8
 
@@ -90,6 +93,7 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 			}
 		})
 		seen.Replicas = o.Replicas(ctx)
+		ctx.Extend(observeReads * seen.Replicas.SlowestServing())
 		var err error
 		if _, led := seen.Replicas.Leader(); !led {
 			cancel()

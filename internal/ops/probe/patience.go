@@ -3,6 +3,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,12 +12,13 @@ const patienceTick = 50 * time.Millisecond
 
 // WithPatience is context.WithTimeout, but leaves out the time in which this process stood
 // still, so that an observer which is short of cores does not blame the servers.
-func WithPatience(parent context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+func WithPatience(parent context.Context, patience time.Duration) (*Patience, context.CancelFunc) {
 	waiting, cancel := context.WithCancel(parent)
-	ctx := &patientContext{Context: waiting, done: make(chan struct{})}
+	ctx := &Patience{Context: waiting, done: make(chan struct{})}
+	ctx.Extend(patience)
 	go func() {
 		defer close(ctx.done)
-		for tick := time.Tick(patienceTick); patience > 0 && waiting.Err() == nil; patience -= patienceTick {
+		for tick := time.Tick(patienceTick); ctx.left.Load() > 0 && waiting.Err() == nil; ctx.left.Add(-int64(patienceTick)) {
 			select {
 			case <-tick:
 			case <-waiting.Done():
@@ -27,16 +29,20 @@ func WithPatience(parent context.Context, patience time.Duration) (context.Conte
 	return ctx, cancel
 }
 
-// patientContext ends as one with a deadline does, which a cancelled one cannot.
-type patientContext struct {
+// Patience ends as a context with a deadline does, which a cancelled one cannot.
+type Patience struct {
 	context.Context
 	done chan struct{}
 	err  error
+	left atomic.Int64
 }
 
-func (c *patientContext) Done() <-chan struct{} { return c.done }
+// Extend makes it last longer, unless it has ended.
+func (c *Patience) Extend(by time.Duration) { c.left.Add(int64(by)) }
 
-func (c *patientContext) Err() error {
+func (c *Patience) Done() <-chan struct{} { return c.done }
+
+func (c *Patience) Err() error {
 	select {
 	case <-c.done:
 		return c.err

@@ -39,6 +39,8 @@ type Replica struct {
 	Err    error
 	// AnsweredAt is when Status arrived, which a frozen replica can make long before the probe ends.
 	AnsweredAt time.Time
+	// Took is how long that was after the question.
+	Took time.Duration
 }
 
 // Leads reports whether the replica answers clients as their leader.
@@ -118,7 +120,7 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 			i = slices.IndexFunc(asked, there)
 		}
 		if i >= 0 {
-			replica.Status, replica.Err, replica.AnsweredAt = asked[i].Status, asked[i].Err, asked[i].AnsweredAt
+			replica.Status, replica.Err, replica.AnsweredAt, replica.Took = asked[i].Status, asked[i].Err, asked[i].AnsweredAt, asked[i].Took
 			if asked[i].Address != replica.Address {
 				replica.FoundAt = asked[i].Address
 			}
@@ -157,8 +159,9 @@ func (rs Replicas) ask(ctx context.Context, c *client.Client) {
 	for i := range rs {
 		if r := &rs[i]; r.Status == nil && r.Err == nil {
 			asking.Go(func() {
+				asked := time.Now()
 				r.Status, r.Err = c.Status(ctx, r.Address)
-				r.AnsweredAt = time.Now()
+				r.AnsweredAt, r.Took = time.Now(), time.Since(asked)
 			})
 		}
 	}
@@ -227,6 +230,16 @@ func (rs Replicas) IDAt(address string) uint64 {
 		return rs[i].ID
 	}
 	return 0
+}
+
+// SlowestServing is the longest that a replica which serves took to say so. That includes a read, so it follows the network.
+func (rs Replicas) SlowestServing() (took time.Duration) {
+	for _, r := range rs {
+		if r.Status.GetServing() {
+			took = max(took, r.Took)
+		}
+	}
+	return took
 }
 
 // Answered reports whether every replica answered.
