@@ -40,8 +40,10 @@ type Patience struct {
 // Extend makes it last longer, unless it has ended.
 func (c *Patience) Extend(by time.Duration) { c.left.Add(int64(by)) }
 
+// Done is that of context.Context.
 func (c *Patience) Done() <-chan struct{} { return c.done }
 
+// Err is that of context.Context.
 func (c *Patience) Err() error {
 	select {
 	case <-c.done:
