@@ -56,7 +56,7 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 	limitCores()
 	cmd.partOfCluster = true
 	return cmd.withClient(env, func(c *client.Client) error {
-		host := hosted.New(c, budget.Hosted())
+		host := hosted.New(c, cmd.Data, budget.Hosted())
 		feed, err := server.Listen(server.Config{
 			Cluster: detoured{c, cmd.StoreVia}, Host: host, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
 			MemoryBytes: budget.Total, Limits: changelog.Limits{MemoryBytes: budget.Log, DiskBytes: int64(cmd.LogDisk)},

@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"encoding/hex"
 	"encoding/json"
 	"io"
 	"slices"
@@ -48,36 +47,39 @@ type Buffer interface {
 // It makes no copy of a long value, and leaves a failure for the buffer's Flush to report.
 //
 // Package json takes over three times as long, which was most of what a sink or a consumer over HTTP cost.
-func WriteChange(w Buffer, c *region.Change) {
+func WriteChange(w Buffer, c *region.Change) { _, _ = w.Write(appendChange(w, c, appendText)) }
+
+// appendChange returns the end of a change's line, which has yet to be written.
+func appendChange(w Buffer, c *region.Change, appendValue func(w Buffer, line, value []byte) []byte) []byte {
 	line := appendText(w, append(w.AvailableBuffer(), `{"key":`...), c.Key)
 	if c.Deleted {
 		line = append(line, `,"deleted":true`...)
 	} else {
-		line = appendText(w, append(line, `,"value":`...), c.Value)
+		line = appendValue(w, append(line, `,"value":`...), c.Value)
 	}
 	if c.Before != nil && c.Before.Existed {
-		line = appendText(w, append(line, `,"before":`...), c.Before.Value)
+		line = appendValue(w, append(line, `,"before":`...), c.Before.Value)
 	} else if c.Before != nil {
 		line = append(line, `,"before":null`...)
 	}
 	line = strconv.AppendUint(append(line, `,"timestamp":"`...), uint64(c.Timestamp), 10)
 	line = c.Timestamp.Time().UTC().AppendFormat(append(line, `","time":"`...), time.RFC3339Nano)
-	_, _ = w.Write(append(line, "\"}\n"...))
+	return append(line, "\"}\n"...)
 }
 
 // appendText adds a key or value to the unwritten part of a line, and writes that part whenever it gets long.
 func appendText(w Buffer, line, text []byte) []byte {
+	encode, opening := encodingOf(keytext.IsText(text))
+	return append(appendEncoded(w, append(line, opening...), text, encode), '"')
+}
+
+func appendEncoded(w Buffer, line, text []byte, encode func(line, text []byte) []byte) []byte {
 	const pieceBytes = 2 << 10
-	encode, opening := appendEscaped, `"`
-	if !keytext.IsText(text) {
-		encode, opening = hex.AppendEncode, `"0x`
-	}
-	line = append(line, opening...)
 	for ; len(text) > pieceBytes; text = text[pieceBytes:] {
 		_, _ = w.Write(encode(line, text[:pieceBytes]))
 		line = w.AvailableBuffer()
 	}
-	return append(encode(line, text), '"')
+	return encode(line, text)
 }
 
 // backslashes is how many go before each byte of printable text, which has nothing else that JSON escapes.

@@ -4,10 +4,6 @@
 
 | ID | Cause |
 |---|---|
-| JF3, JD1 | A stream with previous values takes 16 MiB of the shared 128 for a long change, and keeps it while it waits for a store |
-| JD3 | An unanswered question is charged to the memory that admits all subscribers |
-| JF6 | The server's own client has a stream, with its own credit, for each range, and only long values are counted |
-| JF7 | A question opens a stream for every range, and keeps each one's memory until all are answered |
 | JL1 | Every range of a store is charged at the length of the longest that it has named |
 | JL2 | A piece keeps the rank at which it was attached, and only equal pieces join |
 | JL3 | Regions borrow from the subscribers' memory, and nothing takes it back from a subscriber |

@@ -12,7 +12,7 @@ import (
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/changefeed/repeats"
-	"quarry.example/quarry/internal/changefeed/room"
+	"quarry.example/quarry/internal/changefeed/shelf"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -52,8 +52,8 @@ type SubscribeOptions struct {
 	Contents bool
 	// ContentsFrom leaves the earlier keys out of those. It is for going on with contents that were begun at the same After.
 	ContentsFrom []byte
-	// PreviousValues gives each change its Before. That is read from the key's store, so changes come a tick later, and
-	// all wait for a store that is down. A named subscription that was created with it always has it.
+	// PreviousValues gives each change its Before. That is read from the key's store, so changes come a tick later. Those of a store
+	// that is down wait, and the others too once 8 MiB or 32,768 do. A named subscription that was created with it always has it.
 	PreviousValues bool
 	// ResolvedEvery is the least time between two resolved timestamps. With 0 they come as often as
 	// they advance.
@@ -98,7 +98,7 @@ type Subscription struct {
 	due   time.Time
 
 	reconnects atomic.Uint64
-	parts      feedwire.Parts
+	parts      shelf.Parts
 	// decoded is the last batch's changes, and told the last resolved timestamp that a batch had.
 	decoded *[]region.Change
 	told    region.Timestamp
@@ -109,8 +109,8 @@ type Subscription struct {
 	named    *checkpointer
 	sorter   *commitorder.Sorter
 	lookback *lookback
-	// room is nil outside a feed server.
-	room room.Room
+	// shelf is nil outside a feed server.
+	shelf *shelf.Shelf
 }
 
 // Subscribe starts a feed, which lasts until ctx ends or it is closed. It returns once a feed server
@@ -130,7 +130,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		return nil, refusal.Invalid.Because("TransactionBytes is negative")
 	}
 	giveUp := time.Now().Add(c.config.Timeout)
-	s := &Subscription{client: c, options: options, news: wake.NewSignal(), room: room.Of(ctx)}
+	s := &Subscription{client: c, options: options, news: wake.NewSignal(), shelf: shelf.Of(ctx)}
 	s.timer = time.AfterFunc(0, s.news.Raise)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	unhook := context.AfterFunc(c.life, func() { s.cancel(ErrClosed) })
@@ -214,9 +214,7 @@ func (s *Subscription) read() (Batch, error) {
 		decodedPool.Put(s.decoded)
 		s.decoded = nil
 	}
-	if s.room != nil && !s.parts.Begun() && s.lookback.idle() {
-		s.room.Leave()
-	}
+	s.shelf.Keep(s.neededValues)
 	if s.lookback != nil {
 		return s.readWithPrevious()
 	}
@@ -240,35 +238,22 @@ func (s *Subscription) readFeed() (Batch, bool, error) {
 }
 
 // decode returns the whole changes of a feed's next message, if one has come.
-func (s *Subscription) decode(feed merge.Reader, parts *feedwire.Parts) (Batch, bool, error) {
+func (s *Subscription) decode(feed merge.Reader, parts *shelf.Parts) (Batch, bool, error) {
 	m, some, err := feed.Read(time.Now())
-	if err == nil && m.Part && s.room != nil && !parts.Begun() {
-		err = s.enterRoom(feedwire.ChangeBytes(m.Changes))
-	}
 	switch {
 	case errors.Is(err, merge.ErrTorn):
-		*parts = feedwire.Parts{}
+		*parts = shelf.Parts{}
 		return Batch{}, true, nil
 	case err != nil || !some:
 		return Batch{}, false, err
 	}
-	s.decoded = decodedPool.Get().(*[]region.Change)
-	*s.decoded, err = feedwire.ReadChanges(*s.decoded, parts.Join(m.Changes, m.Part))
-	return Batch{Changes: *s.decoded, Resolved: m.Resolved}, true, err
-}
-
-// enterRoom comes before a change of some length is put together. It asks for all that the change may come to need, since
-// subscriptions that each held some and waited for more would wait for ever.
-func (s *Subscription) enterRoom(length int) error {
-	switch {
-	case length <= room.ShortBytes:
-		return nil
-	case s.lookback != nil:
-		// The change is copied, and so may its previous value be.
-		return s.room.Enter(s.ctx, 2*(length+region.MaxValueBytes))
-	default:
-		return s.room.Enter(s.ctx, length)
+	whole, err := parts.Join(s.shelf, m.Changes, m.Part)
+	if err != nil {
+		return Batch{}, false, err
 	}
+	s.decoded = decodedPool.Get().(*[]region.Change)
+	*s.decoded, err = feedwire.ReadChanges(*s.decoded, whole)
+	return Batch{Changes: *s.decoded, Resolved: m.Resolved}, true, err
 }
 
 // Close ends the feed. For a named subscription it first saves what has been consumed, and that is

@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/commitorder"
 	"quarry.example/quarry/internal/changefeed/feedconn"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -117,7 +118,7 @@ func (s *Subscription) open(after region.Timestamp, contents bool) {
 		s.sorter = commitorder.New(s.ctx, after, cmp.Or(s.options.TransactionBytes, defaultTransactionBytes))
 	}
 	if s.lookback.close(); s.options.PreviousValues {
-		s.lookback = new(lookback)
+		s.lookback = newLookback(after)
 	}
 	s.feed = s.follow(merge.Config{After: after, Contents: contents, ContentsFrom: bytes.Clone(s.options.ContentsFrom), ResolvedEvery: s.options.ResolvedEvery})
 }
@@ -147,8 +148,10 @@ func (s *Subscription) awaitListing(patience time.Duration) bool {
 }
 
 // await returns when a feed may have something to do.
-func (s *Subscription) await(feed merge.Reader) {
-	if due := feed.Due(); !due.Equal(s.due) || time.Until(due) <= 0 {
+func (s *Subscription) await(feed merge.Reader) { s.awaitUntil(feed.Due()) }
+
+func (s *Subscription) awaitUntil(due time.Time) {
+	if !due.Equal(s.due) || time.Until(due) <= 0 {
 		s.due = due
 		s.timer.Reset(time.Until(due))
 	}
@@ -169,6 +172,10 @@ type feedNetwork struct{ *Subscription }
 
 func (n feedNetwork) Open(server string, request *quarryv1.SubscribeRequest) merge.Stream {
 	request.Label = n.options.Name
+	// In a feed server, what waits for a caller must not grow with its number of ranges.
+	if n.shelf != nil {
+		request.Credit = uint32(2 * feedwire.InitialCredit / max(len(n.options.Ranges), 1))
+	}
 	return n.stream(server, request)
 }
 

@@ -1,79 +1,217 @@
 package client
 
 import (
-	"quarry.example/quarry/internal/changefeed/feedwire"
+	"errors"
+	"slices"
+	"time"
+
 	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/changefeed/previous"
-	"quarry.example/quarry/internal/changefeed/room"
+	"quarry.example/quarry/internal/changefeed/shelf"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
-// waitingBytes is about how much of a feed waits for its previous values at once.
-const waitingBytes = 8 << 20
+const (
+	// waitingBytes is about how much of a feed waits for its previous values at once, and how much more for stores that do not answer.
+	waitingBytes = 8 << 20
+	// askAllEvery is how often those are all asked about, while the first of them stays unanswered.
+	askAllEvery = 5 * time.Second
+	// A question that finds no memory is followed by one that is shrink times shorter, after a pause that doubles. One that ends, by a longer.
+	shrink, shortestAskPause, longestAskPause = 4, 20 * time.Millisecond, time.Second
+)
 
 // lookback is a subscription's state for SubscribeOptions.PreviousValues.
 type lookback struct {
-	waiting previous.Waiting
-	// answers is nil unless the feed servers have been asked about what waits. The feed itself is not read meanwhile.
-	answers merge.Reader
-	parts   feedwire.Parts
+	// fresh is asked about as it comes, and the feed itself is not read meanwhile. held is what the answers have left out,
+	// and the later changes to the same keys. The others go on beside it.
+	fresh, held inquiry
+	// gathered says that fresh takes no more until it is empty.
+	gathered bool
+	// resolved is the feed's, and told the last that has been passed on.
+	resolved, told region.Timestamp
 }
 
-// close ends the question, if there is one. l may be nil.
+// inquiry asks about some changes, one question at a time.
+type inquiry struct {
+	previous.Waiting
+	// answers is nil between questions. The last was about asked changes, and the next may be about most.
+	answers     merge.Reader
+	parts       shelf.Parts
+	asked, most int
+	// patient says that the question is about the first change alone, and waits for its store until due.
+	patient bool
+	// Otherwise due is when the next may be asked.
+	due   time.Time
+	pause time.Duration
+}
+
+func newLookback(after region.Timestamp) *lookback {
+	return &lookback{fresh: inquiry{most: previous.MostChanges}, held: inquiry{most: previous.MostChanges}, resolved: after, told: after}
+}
+
+// close ends its questions. l may be nil.
 func (l *lookback) close() {
-	if l != nil && l.answers != nil {
-		l.answers.Close()
-		l.answers = nil
+	if l != nil {
+		l.fresh.hangUp()
+		l.held.hangUp()
 	}
 }
 
 // idle reports whether no change is held. l may be nil.
-func (l *lookback) idle() bool { return l == nil || l.waiting.Empty() }
+func (l *lookback) idle() bool { return l == nil || l.fresh.Empty() && l.held.Empty() }
+
+func (q *inquiry) hangUp() {
+	if q.answers != nil {
+		q.answers.Close()
+		q.answers, q.parts = nil, shelf.Parts{}
+	}
+}
+
+// neededValues yields those that the subscription has yet to give.
+func (s *Subscription) neededValues(yield func([]byte) bool) {
+	if !yield(s.parts.Ticket()) || s.lookback == nil {
+		return
+	}
+	for _, q := range []*inquiry{&s.lookback.fresh, &s.lookback.held} {
+		if !yield(q.parts.Ticket()) {
+			return
+		}
+		for value := range q.Values() {
+			if !yield(value) {
+				return
+			}
+		}
+	}
+}
 
 // readWithPrevious is read, for SubscribeOptions.PreviousValues. It asks about all that has come, so the more that does while
 // one question is answered, the longer the next.
 func (s *Subscription) readWithPrevious() (Batch, error) {
-	l, contents := s.lookback, s.feed.InContents()
-	if l.answers != nil {
-		return s.readAnswers()
-	}
-	batch, some, err := s.readFeed()
+	l := s.lookback
+	batch, some, err := s.inquire(&l.held)
+	reads := !l.gathered && !s.isFull(&l.held)
 	switch {
-	case err != nil:
-		return Batch{}, err
-	case !some && l.idle():
-		s.await(s.feed)
-		return Batch{}, nil
-	case contents || len(batch.Changes) == 0 && l.idle():
+	case some || err != nil:
+	case reads:
+		batch, some, err = s.gather()
+	case !l.fresh.Empty():
+		l.gathered = true
+		batch, some, err = s.inquire(&l.fresh)
+	}
+	if l.fresh.Empty() && batch.Resolved == 0 {
+		l.gathered, batch.Resolved = false, l.resolve()
+	}
+	if !some && err == nil && batch.Resolved == 0 {
+		due := slices.Concat(l.fresh.dueAt(), l.held.dueAt())
+		if reads {
+			due = append(due, s.feed.Due())
+		}
+		s.awaitUntil(slices.MinFunc(due, time.Time.Compare))
+	}
+	return batch, err
+}
+
+// isFull reports whether no more may be added to an inquiry.
+func (s *Subscription) isFull(q *inquiry) bool {
+	if s.shelf == nil {
+		return q.Full(waitingBytes)
+	}
+	return q.Full(shelf.ShortBytes) || !q.Empty() && s.parts.Ticket() == nil && s.shelf.Bytes() >= waitingBytes
+}
+
+// gather reads the feed. Contents pass at once, and changes wait until no more have come.
+func (s *Subscription) gather() (Batch, bool, error) {
+	l, contents := s.lookback, s.feed.InContents()
+	batch, some, err := s.readFeed()
+	if contents || err != nil {
 		for i := range batch.Changes {
 			batch.Changes[i].Before = &region.Before{Contents: true}
 		}
-		return batch, nil
+		return batch, some, err
 	}
-	most := waitingBytes
-	if s.room != nil {
-		most = room.ShortBytes
-	}
-	if l.waiting.Add(batch.Changes, batch.Resolved); !some || l.waiting.Full(most) {
-		question, after := l.waiting.Ask()
-		l.answers = s.follow(merge.Config{After: after, Contents: true, PreviousOf: question})
-	}
-	return Batch{}, nil
+	l.fresh.Add(batch.Changes...)
+	l.resolved, l.gathered = max(l.resolved, batch.Resolved), !l.fresh.Empty() && (!some || s.isFull(&l.fresh))
+	return Batch{}, some || l.gathered, nil
 }
 
-func (s *Subscription) readAnswers() (batch Batch, _ error) {
-	l := s.lookback
-	if !l.answers.InContents() {
-		return Batch{}, previous.ErrUnanswered
+// resolve returns the resolved timestamp to give now that nothing fresh waits, or 0.
+func (l *lookback) resolve() region.Timestamp {
+	resolved := l.resolved
+	if !l.held.Empty() {
+		resolved = min(resolved, l.held.Before())
 	}
-	answers, some, err := s.decode(l.answers, &l.parts)
-	if err == nil && !some {
-		s.await(l.answers)
-	} else if err == nil {
-		batch.Changes, batch.Resolved, err = l.waiting.Answer(answers.Changes)
+	if resolved <= l.told {
+		return 0
 	}
-	if l.idle() {
-		l.close()
+	l.told = resolved
+	return resolved
+}
+
+// dueAt returns when it has something to do, unless that is never.
+func (q *inquiry) dueAt() []time.Time {
+	switch {
+	case q.Empty():
+		return nil
+	case q.answers == nil:
+		return []time.Time{q.due}
+	default:
+		return []time.Time{q.answers.Due()}
 	}
-	return batch, err
+}
+
+// inquire takes an inquiry one step further, if it can without waiting.
+func (s *Subscription) inquire(q *inquiry) (_ Batch, some bool, _ error) {
+	held := &s.lookback.held
+	switch now := time.Now(); {
+	case q.answers == nil && (q.Empty() || now.Before(q.due)):
+		return Batch{}, false, nil
+	case q.answers == nil:
+		s.ask(q, now)
+		return Batch{}, true, nil
+	case q.patient && now.After(q.due):
+		q.end(false, held)
+		return Batch{}, true, nil
+	case q.patient && !q.answers.InContents():
+		return Batch{}, false, previous.ErrUnanswered
+	}
+	answers, some, err := s.decode(q.answers, &q.parts)
+	if errors.Is(err, refusal.Overloaded) {
+		q.most, q.pause = max(q.asked/shrink, 1), min(max(2*q.pause, shortestAskPause), longestAskPause)
+		q.end(false, held)
+		q.patient, q.due = false, time.Now().Add(q.pause)
+		return Batch{}, true, nil
+	} else if err != nil || !some {
+		return Batch{}, false, err
+	}
+	changes, err := q.Answer(answers.Changes)
+	if q.Answered() || !q.patient && !q.answers.InContents() {
+		q.most, q.pause = min(q.most*shrink, previous.MostChanges), 0
+		q.end(true, held)
+	}
+	return Batch{Changes: changes}, true, err
+}
+
+func (s *Subscription) ask(q *inquiry, now time.Time) {
+	most, held := q.most, &s.lookback.held
+	if q.patient {
+		most, q.due = 1, now.Add(askAllEvery)
+	} else if q != held {
+		q.Follow(&held.Waiting)
+	}
+	if !q.Empty() {
+		var question previous.Question
+		question, q.asked = q.Ask(most)
+		q.answers = s.follow(merge.Config{After: q.Before(), Contents: true, PreviousOf: question, LeavesOut: !q.patient})
+	}
+}
+
+// end ends a question, and gives what it has left out to held. There a question that leaves some out is followed by a patient one.
+func (q *inquiry) end(ranOut bool, held *inquiry) {
+	q.hangUp()
+	leftOut := q.End(ranOut, &held.Waiting) > 0
+	q.patient, q.due = leftOut && q == held, time.Time{}
+	if leftOut && q != held && held.patient {
+		held.end(false, held) // These may not be of the store that it waits for.
+	}
 }

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/changefeed/shelf"
 	"quarry.example/quarry/internal/transport/refusal"
 )
 
@@ -17,7 +17,7 @@ func (s *Subscription) readTransaction() (Batch, error) {
 	} else if after != 0 {
 		s.feed.Close()
 		s.sorter.Close()
-		s.parts = feedwire.Parts{}
+		s.parts = shelf.Parts{}
 		s.open(after, false)
 	}
 	contents := s.feed.InContents()

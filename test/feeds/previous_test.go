@@ -21,6 +21,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/harness"
@@ -78,13 +79,17 @@ func overGRPC(t *testing.T, at *localcluster.Process, options client.SubscribeOp
 	conn, err := grpc.NewClient(at.Addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(17<<20)))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	request := &quarryv1.SubscribeRequest{After: uint64(options.After), Contents: options.Contents}
+	request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(options.Range), After: uint64(options.After), Contents: options.Contents}
+	subscribe := quarryv1.NewFeedServiceClient(conn).Subscribe
+	if options.PreviousValues {
+		subscribe = quarryv1.NewFeedServiceClient(conn).SubscribeWithPrevious
+	}
 	var stream quarryv1.FeedService_SubscribeWithPreviousClient
 	return func() (batch client.Batch, err error) {
 		var response *quarryv1.SubscribeResponse
 		for ; response == nil && t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 			if stream == nil {
-				stream, err = quarryv1.NewFeedServiceClient(conn).SubscribeWithPrevious(t.Context(), request)
+				stream, err = subscribe(t.Context(), request)
 			}
 			if err == nil {
 				response, err = stream.Recv()

@@ -25,12 +25,16 @@ const (
 	tickPatience, roundPatience = 300 * time.Millisecond, time.Second
 )
 
-// Previous yields the answer for each change of a question, in order. It is otherwise like History.
+// Previous yields the answer for each change of a question, in order. It is otherwise like History, or with leavesOut like HistorySoFar.
 //
 // An answer is the Contents of one key, just before its change. Rounds only read many of those at once, where nothing is in the way.
-func (r *Reader) Previous(ctx context.Context, q previous.Question, yield func(*region.Change) error) error {
+func (r *Reader) Previous(ctx context.Context, q previous.Question, leavesOut bool, yield func(*region.Change) error) error {
+	var lost map[uint64]bool
+	if leavesOut {
+		lost = map[uint64]bool{}
+	}
 	for size := roundChanges; len(q) > 0; {
-		rd := &round{Reader: r, yield: yield}
+		rd := &round{Reader: r, yield: yield, lost: lost}
 		for _, c := range q.All() {
 			if rd.changes = append(rd.changes, answer{Change: c}); len(rd.changes) == size {
 				break
@@ -38,7 +42,7 @@ func (r *Reader) Previous(ctx context.Context, q previous.Question, yield func(*
 		}
 		err := rd.run(ctx)
 		if err == nil && rd.done == 0 {
-			err = rd.answerAlone(ctx)
+			_, err = rd.answerAlone(ctx)
 		}
 		if err != nil {
 			return err
@@ -49,12 +53,14 @@ func (r *Reader) Previous(ctx context.Context, q previous.Question, yield func(*
 	return nil
 }
 
-// round is one try at some changes of a question. The first done have been yielded.
+// round is one try at some changes of a question. The first done have been yielded, or left out.
 type round struct {
 	*Reader
 	changes []answer
 	done    int
 	yield   func(*region.Change) error
+	// lost is nil unless changes may be left out. It has the stores that have failed the question.
+	lost map[uint64]bool
 	// bytes is the length of what the stores had to send.
 	bytes atomic.Int64
 }
@@ -81,22 +87,31 @@ func (rd *round) run(ctx context.Context) error {
 			held = append(held, &l.charges[0], &l.charges[1])
 			running.Go(func() { rd.look(asking, l) })
 		}
-		for running.Wait(); rd.done < len(rd.changes) && rd.changes[rd.done].known; rd.done++ {
-			if err := rd.yield(&rd.changes[rd.done].Change); err != nil {
-				return err
-			}
-		}
-		if rd.done < len(rd.changes) {
-			if err := rd.answerAlone(asking); err != nil && !errors.Is(err, context.DeadlineExceeded) {
-				return err
-			}
+		running.Wait()
+		if err := rd.yieldKnown(asking); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			return err
 		}
 	}
 	return nil
 }
 
-// answerAlone yields the next answer, and waits out whatever is in its way.
-func (rd *round) answerAlone(ctx context.Context) error {
+// yieldKnown goes on up to and including the first change that has to be read alone, and is not left out.
+func (rd *round) yieldKnown(ctx context.Context) error {
+	for rd.done < len(rd.changes) {
+		if next := &rd.changes[rd.done]; next.known {
+			if err := rd.yield(&next.Change); err != nil {
+				return err
+			}
+			rd.done++
+		} else if leftOut, err := rd.answerAlone(ctx); !leftOut {
+			return err
+		}
+	}
+	return nil
+}
+
+// answerAlone yields the next answer. It waits out whatever is in its way, unless it may leave the change out.
+func (rd *round) answerAlone(ctx context.Context) (leftOut bool, err error) {
 	c, yielded := rd.changes[rd.done], false
 	give := func(before *region.Change) (err error) {
 		yielded = true
@@ -105,10 +120,25 @@ func (rd *round) answerAlone(ctx context.Context) error {
 		}
 		return err
 	}
-	if err := rd.Contents(ctx, keymap.Point(c.Key), c.Timestamp-1, give); err != nil || yielded {
-		return err
+	key := keymap.Point(c.Key)
+	alone := &reading{Reader: rd.Reader, left: storewire.Asked{Keys: key, Purpose: storewire.Contents}, through: c.Timestamp - 1, yield: give, lost: rd.lost}
+	if rd.lost != nil {
+		alone.skip = func(region.Range) { leftOut = true }
 	}
-	return give(&region.Change{Deleted: true})
+	if leftOut = len(rd.lost) > 0 && rd.lost[rd.owners(key, alone.through, 1)[0].Leader]; !leftOut {
+		err = alone.run(ctx)
+	}
+	switch {
+	case err != nil || yielded:
+		return false, err
+	case !leftOut:
+		return false, give(&region.Change{Deleted: true})
+	}
+	// The key's later changes could not be passed on before this one.
+	for rd.done < len(rd.changes) && bytes.Equal(rd.changes[rd.done].Key, c.Key) {
+		rd.done++
+	}
+	return true, nil
 }
 
 // lookup is a round's changes to some keys of one store. They are all later than after, and none is later than newest.
@@ -135,7 +165,7 @@ func (rd *round) plan() (all []*lookup) {
 		}
 		key, newest := keymap.Point(changes[0].Key), changes[n-1].Timestamp
 		store := rd.owners(key, newest-1, 1)[0].Leader
-		if store == 0 {
+		if store == 0 || rd.lost[store] {
 			continue
 		}
 		l := open[store]

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -61,7 +63,7 @@ func TestPreviousValuesOfAnyChangesWhileRegionsMove(t *testing.T) {
 			time.AfterFunc(50*time.Millisecond, func() { c.tick() })
 			time.AfterFunc(5*time.Second, func() { commit() })
 			var got []string
-			require.NoError(t, newTestReader(t, c).Previous(t.Context(), q, func(answer *region.Change) error {
+			require.NoError(t, newTestReader(t, c).Previous(t.Context(), q, false, func(answer *region.Change) error {
 				if got = append(got, told(answer)); len(got)%100 == 0 {
 					c.move(1 + rng.IntN(regions-1))
 				}
@@ -92,7 +94,7 @@ func TestPreviousValuesAreReadManyAtOnceAndHoldNoMemoryWhileAStoreIsDown(t *test
 		q, want := c.askAbout(func(change region.Change) bool { return change.Timestamp > 1500 })
 		routes := &countedScans{Routes: newTestRoutes(t, c)}
 		var got []region.Change
-		require.NoError(t, NewReader(c, routes, ownersIn(c)).Previous(t.Context(), q, collect(&got)))
+		require.NoError(t, NewReader(c, routes, ownersIn(c)).Previous(t.Context(), q, false, collect(&got)))
 		require.Len(t, got, len(want))
 		require.EqualValues(t, 4, routes.scans.Load())
 
@@ -105,6 +107,33 @@ func TestPreviousValuesAreReadManyAtOnceAndHoldNoMemoryWhileAStoreIsDown(t *test
 				t.Errorf("it holds %d bytes", spareBytes-left)
 			}
 		})
-		require.ErrorIs(t, r.Previous(ctx, q, collect(&got)), context.Canceled)
+		require.ErrorIs(t, r.Previous(ctx, q, false, collect(&got)), context.Canceled)
+	})
+}
+
+func TestAQuestionMayLeaveOutJustTheKeysOfADeadStoreAndThoseWithAnOpenWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const regions = 1000
+		c := newCluster(t, 3, regions, true)
+		c.dead = uint64(c.leaders[0]) + 1
+		open := slices.IndexFunc(c.leaders, func(store uint16) bool { return store != c.leaders[0] })
+		c.open(open, nil)
+		for i := range 3 * regions {
+			c.put(i%regions, fmt.Sprint(i))
+		}
+		c.tick()
+		q, _ := c.askAbout(func(region.Change) bool { return true })
+		_, want := c.askAbout(func(change region.Change) bool {
+			i := sort.Search(regions, func(i int) bool { return bytes.Compare(keyOf(i), change.Key) > 0 }) - 1
+			return c.leaders[i] != c.leaders[0] && i != open
+		})
+		var got []string
+		began := time.Now()
+		require.NoError(t, newTestReader(t, c).Previous(t.Context(), q, true, func(answer *region.Change) error {
+			got = append(got, told(answer))
+			return nil
+		}))
+		require.Equal(t, want, got)
+		require.Less(t, time.Since(began), 10*time.Second, "the dead store is waited for once")
 	})
 }

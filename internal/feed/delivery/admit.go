@@ -42,6 +42,15 @@ func (s *Service) admit(ctx context.Context, request *quarryv1.SubscribeRequest,
 		return nil, err
 	case request.GetProbe():
 		return asReader(s.newProbe(request, sender))
+	case request.GetPreviousOf() != nil:
+		return s.questions.admit(wake, func() (reader, error) { return s.newReader(request, sender, wake) })
+	default:
+		return s.newReader(request, sender, wake)
+	}
+}
+
+func (s *Service) newReader(request *quarryv1.SubscribeRequest, sender *session.Sender, wake func()) (reader, error) {
+	switch {
 	case request.GetDirect() && !request.GetPeer() && s.source.Defers(wire.RangeFromProto(request.GetRange())):
 		// A client that has never listed the old shards cannot ask their servers itself.
 		request.Merges = true

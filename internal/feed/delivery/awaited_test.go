@@ -125,7 +125,7 @@ func TestLagDoesNotBlameASubscriberThatWaitsForHistory(t *testing.T) {
 	})
 }
 
-func (*bench) Previous(context.Context, previous.Question, func(*region.Change) error) error {
+func (*bench) Previous(context.Context, previous.Question, bool, func(*region.Change) error) error {
 	return errors.ErrUnsupported
 }
 

@@ -67,7 +67,7 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		})
 		var life context.Context
 		life, b.hangUp = context.WithCancel(ctx)
-		sessions := &session.Registry{Source: captured, Past: history.New(b, share), Memory: fairshare.NewPool(3 * share), Pins: session.NewPins(share)}
+		sessions := &session.Registry{Source: captured, Past: history.New(b, share), Memory: fairshare.NewPool(3 * share), Questions: fairshare.NewPool(share), Pins: session.NewPins(share)}
 		b.Service = New(sessions, feedconn.NewPool(life, nil), nil, share)
 		b.source.SetView(&source.View{Now: logBase})
 		b.source.Start(region.Range{}, logBase)

@@ -3,7 +3,8 @@
 //
 // A subscriber's backlog stays in the shared log: a connection holds one send buffer at most, and nobody waits for one.
 // Live subscribers are sent to in rounds. Those that are behind take permits, and never hold one while they wait for a store
-// or a socket. Whoever is admitted has the memory to finish. A connection that fills the network yields to those that do not.
+// or a socket. Whoever is admitted has the memory to finish, but for a question about previous values, which gives way once it waits.
+// A connection that fills the network yields to those that do not.
 package delivery
 
 import (
@@ -39,6 +40,7 @@ type Service struct {
 	framedBuffers, grpcBuffers *sendBuffers
 	permits                    permits
 	passes                     passes
+	questions                  questions
 	early                      earlyRounds
 
 	senderCount atomic.Int64

@@ -137,7 +137,7 @@ func (m *mux) readRequest(ctx context.Context, conn net.Conn, reader *wire.Frame
 func (m *mux) refuseUnread(ctx context.Context, reader *wire.FrameReader) error {
 	id, err := reader.Skip()
 	if err == nil {
-		sub := &subscription{id: id, credit: feedwire.InitialCredit}
+		sub := &subscription{id: id}
 		m.submit(ctx, request{id: id, opened: sub})
 		m.submit(ctx, request{id: id, verdict: verdict{on: sub, refused: session.ErrFull}})
 	}
@@ -159,11 +159,12 @@ func (v verdict) discard() {
 }
 
 func (m *mux) open(ctx context.Context, frame wire.Frame) error {
-	asked, sub := new(quarryv1.SubscribeRequest), &subscription{id: frame.ID, credit: feedwire.InitialCredit}
+	asked, sub := new(quarryv1.SubscribeRequest), &subscription{id: frame.ID}
 	if err := proto.Unmarshal(frame.Body, asked); err != nil {
 		return err
 	}
-	sub.returnsCredit = asked.GetTakesCreditBack()
+	sub.least, sub.returnsCredit = int64(feedwire.CreditFor(asked.GetCredit())), asked.GetTakesCreditBack()
+	sub.credit = sub.least
 	m.submit(ctx, request{id: sub.id, opened: sub})
 	admit := func() {
 		admitted, err := m.server.admit(ctx, asked, &m.Sender, func() { m.wakeSubscription(sub) })

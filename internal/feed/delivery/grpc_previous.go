@@ -7,11 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/changefeed/room"
+	"quarry.example/quarry/internal/changefeed/shelf"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -21,9 +19,6 @@ import (
 	"quarry.example/quarry/server/internal/feed/session"
 	"quarry.example/quarry/server/internal/serving/port"
 )
-
-// pieceBytes is how much of a message with previous values is given to gRPC at once.
-const pieceBytes = 32 << 10
 
 // SubscribeWithPrevious implements quarryv1.FeedServiceServer. It runs the Go client, which knows how to ask for previous values.
 func (s *Service) SubscribeWithPrevious(request *quarryv1.SubscribeRequest, stream quarryv1.FeedService_SubscribeWithPreviousServer) error {
@@ -77,35 +72,37 @@ func (p *previousStream) run(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	defer feed.Close()
-	err = p.write(ctx, firstResponse(p.request))
+	err = p.write(ctx, encode(firstResponse(p.request)))
 	alive, stop := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
 	keeping.Go(func() { p.keepAlive(alive) })
 	defer keeping.Wait()
 	defer stop()
-	for err == nil {
-		var batch client.Batch
-		if batch, err = feed.Next(); err == nil {
-			err = p.pass(ctx, batch, every)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return p.guest.Pass(feed.Next, func(batch *client.Batch) error { return p.pass(ctx, batch, every) })
 }
 
 // pass sends a batch, in messages that are short or have one change.
-func (p *previousStream) pass(ctx context.Context, batch client.Batch, every time.Duration) error {
+func (p *previousStream) pass(ctx context.Context, batch *client.Batch, every time.Duration) error {
 	response, size := new(quarryv1.SubscribeResponse), 0
-	for _, c := range batch.Changes {
-		if size += c.Size(); size > room.ShortBytes && len(response.GetChanges()) > 0 {
-			if err := p.write(ctx, response); err != nil {
+	for i := range batch.Changes {
+		c := &batch.Changes[i]
+		value, before := p.guest.Shelf.Open(c.Value), p.guest.Shelf.Open(c.Before.Value)
+		// Only a value that is on the shelf differs in length from what stands for it.
+		long := value.Length != len(c.Value) || before.Length != len(c.Before.Value)
+		if size += c.Size(); (long || size > shelf.ShortBytes) && len(response.GetChanges()) > 0 {
+			if err := p.write(ctx, encode(response)); err != nil {
 				return err
 			}
 			response.Changes, size = nil, c.Size()
 		}
-		response.Changes = append(response.Changes, &quarryv1.Change{
-			Timestamp: uint64(c.Timestamp), Key: c.Key, Value: c.Value, Deleted: c.Deleted,
-			Before: &quarryv1.Before{Value: c.Before.Value, Existed: c.Before.Existed, Contents: c.Before.Contents},
-		})
+		if !long {
+			response.Changes = append(response.Changes, changeToProto(c, c.Value, c.Before.Value))
+		} else if err := p.write(ctx, encodeLong(c, value, before)); err != nil {
+			return err
+		}
 	}
 	switch {
 	case batch.Resolved == 0:
@@ -114,7 +111,7 @@ func (p *previousStream) pass(ctx context.Context, batch client.Batch, every tim
 	default:
 		response.Resolved, p.resolvedAt = uint64(batch.Resolved), time.Now()
 	}
-	return p.write(ctx, response)
+	return p.write(ctx, encode(response))
 }
 
 func (p *previousStream) keepAlive(ctx context.Context) {
@@ -123,29 +120,35 @@ func (p *previousStream) keepAlive(ctx context.Context) {
 		silent := time.Since(p.sentAt) > streamKeepAlive/2
 		p.mu.Unlock()
 		if silent {
-			_ = p.write(ctx, new(quarryv1.SubscribeResponse)) // The next batch fails too.
+			_ = p.write(ctx, nil) // The next batch fails too.
 		}
 	}
 }
 
-// write sends a message piece by piece, so that it knows how far the subscriber has got, and leaves little behind in gRPC.
-func (p *previousStream) write(ctx context.Context, response *quarryv1.SubscribeResponse) error {
-	encoded, err := proto.Marshal(response)
+// write sends a message piece by piece, so that it leaves little behind in gRPC.
+func (p *previousStream) write(ctx context.Context, message encoding) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err != nil || ctx.Err() != nil {
-		return cmp.Or(err, context.Cause(ctx))
+	if ctx.Err() != nil || p.torn {
+		return cmp.Or(context.Cause(ctx), errStopping)
 	}
-	p.piece = slices.Grow(p.piece[:0], pieceBytes)
-	for part := (port.Part{First: true, Length: len(encoded)}); part.First || len(encoded) > 0; part = (port.Part{}) {
-		n := min(len(encoded), pieceBytes)
-		p.piece, encoded = append(p.piece[:0], encoded[:n]...), encoded[n:]
-		p.guest.Writing()
+	left := message.length()
+	part := port.Part{First: true, Length: left}
+	send := func(piece []byte) error {
+		p.piece, left = append(slices.Grow(p.piece[:0], shelf.PieceBytes), piece...), left-len(piece)
 		err := p.send(ctx, p.piece, &part)
-		if p.guest.Written(); err != nil {
-			p.torn = p.torn || len(encoded) > 0
+		if part, p.torn = (port.Part{}), left > 0; err != nil {
 			p.piece = nil // gRPC may still read it.
 			return cmp.Or(context.Cause(ctx), err)
+		}
+		return nil
+	}
+	if left == 0 {
+		return send(nil)
+	}
+	for _, stretch := range message {
+		if err := stretch.EachPiece(send); err != nil {
+			return err
 		}
 	}
 	return nil

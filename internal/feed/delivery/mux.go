@@ -79,7 +79,8 @@ type subscription struct {
 	direct *session.Subscriber
 	start  []byte
 	id     uint32
-	credit int64
+	// least is the credit that it started with.
+	credit, least int64
 	// spent is the credit used since the last keep-alive.
 	spent         int64
 	returnsCredit bool

@@ -14,7 +14,7 @@ func (m *mux) step(sub *subscription, now time.Time) {
 		return
 	}
 	room := m.room()
-	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
+	room = room[:0:min(int64(cap(room)), max(sub.credit, min(sub.least, feedwire.Overdraft)))]
 	message, more, err := sub.Read(room, now)
 	if err != nil {
 		m.remove(sub)
@@ -42,7 +42,7 @@ func (m *mux) sendMessage(sub *subscription, message feedwire.Message) {
 
 // returnCredit hands back what a subscription would not use in a second, for its client's others.
 func (m *mux) returnCredit(sub *subscription) bool {
-	spare := sub.credit - max(sub.spent*int64(time.Second/feedwire.KeepAlive), feedwire.InitialCredit)
+	spare := sub.credit - max(sub.spent*int64(time.Second/feedwire.KeepAlive), sub.least)
 	if sub.spent = 0; spare > 0 && sub.returnsCredit {
 		m.room()
 		*m.buf, sub.credit = feedwire.AppendCredit(*m.buf, sub.id, int(spare)), sub.credit-spare

@@ -24,7 +24,7 @@ type Stores interface {
 	History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error
 	HistorySoFar(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error, skip func(region.Range)) error
 	Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error
-	Previous(ctx context.Context, question previous.Question, yield func(*region.Change) error) error
+	Previous(ctx context.Context, question previous.Question, leavesOut bool, yield func(*region.Change) error) error
 }
 
 // Past serves what the log does not have, history and contents alike, as pages in key order. Readers

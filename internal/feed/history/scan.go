@@ -85,7 +85,7 @@ func (s *scan) read(ctx context.Context) error {
 	stores, keys := s.past.stores, region.Range{Start: bytes.Clone(q.From.Key), End: q.Keys.End}
 	add := func(c *region.Change) error { return s.add(ctx, c) }
 	if q.Inquiry != nil {
-		return stores.Previous(ctx, q.Inquiry.Past(region.Change{Key: keys.Start, Timestamp: q.From.After}), add)
+		return stores.Previous(ctx, q.Inquiry.Past(region.Change{Key: keys.Start, Timestamp: q.From.After}), q.Inquiry.LeavesOut, add)
 	}
 	history := stores.History
 	if s.skipped = nil; q.SoFar {

@@ -2,40 +2,56 @@ package hosted_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/shelf"
 	"quarry.example/quarry/server/internal/feed/hosted"
 )
 
-func TestOnlyAStreamThatStallsLosesItsRoomAndOnlyToAnother(t *testing.T) {
+func TestOnlyAStreamThatHasItselfStoodStillLeavesAServerInTrouble(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := hosted.New(nil, 20)
-		enter := func(bytes int) (context.Context, *hosted.Stream) {
+		host, trouble, batches := hosted.New(nil, t.TempDir(), 0), errors.New("cut off"), make(chan struct{})
+		// A stream gets a batch for each signal on next, and its consumer takes one for each on taken.
+		start := func(next, taken <-chan struct{}) (context.Context, *hosted.Stream) {
 			ctx, s, err := host.Admit(t.Context(), "")
 			require.NoError(t, err)
-			context.AfterFunc(ctx, s.Close)
-			require.NoError(t, s.Enter(ctx, bytes))
+			await := func(signal <-chan struct{}) error {
+				select {
+				case <-signal:
+				case <-ctx.Done():
+				}
+				return ctx.Err()
+			}
+			go func() {
+				defer s.Close()
+				_ = s.Pass(func() (client.Batch, error) { return client.Batch{}, await(next) }, func(*client.Batch) error { return await(taken) })
+			}()
 			return ctx, s
 		}
-		stalledLife, stalled := enter(10)
-		busyLife, _ := enter(10)
-		stalled.Writing()
-		time.Sleep(30 * time.Second)
-		require.NoError(t, stalledLife.Err(), "nobody needs its room")
+		always := make(chan struct{})
+		close(always)
+		still, _ := start(nil, always)
+		moving, _ := start(batches, always)
+		slowlyRead, _ := start(always, nil)
+		inLongValue, receiver := start(nil, always)
+		review := func(troubles ...error) {
+			for _, err := range troubles {
+				batches <- struct{}{}
+				_, _ = new(shelf.Parts).Join(receiver.Shelf, []byte{0}, false)
+				synctest.Wait()
+				host.Review(err)
+			}
+		}
 
-		began := time.Now()
-		enter(10)
-		require.ErrorIs(t, context.Cause(stalledLife), hosted.ErrStalled)
-		require.NoError(t, busyLife.Err())
-		require.Less(t, time.Since(began), time.Second)
-
-		// This needs more than there is, and so gets it all, once the others have had their time.
-		enter(100)
-		require.ErrorIs(t, context.Cause(busyLife), hosted.ErrStalled)
-		require.InDelta(t, 60, time.Since(began).Seconds(), 1)
+		review(nil, nil, nil, nil, trouble, trouble, nil, trouble, trouble)
+		require.NoError(t, still.Err(), "the trouble has not lasted")
+		review(trouble, trouble, trouble, trouble)
+		require.Equal(t, trouble, context.Cause(still))
+		require.NoError(t, errors.Join(moving.Err(), slowlyRead.Err(), inLongValue.Err()))
 	})
 }

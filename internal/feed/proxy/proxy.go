@@ -53,6 +53,7 @@ type Proxy struct {
 	sender *session.Sender
 	// claimant is charged for every piece, on this server and on the others.
 	claimant fairshare.Claimant
+	memory   fairshare.Account
 	label    string
 	wake     func()
 	feed     *merge.Feed
@@ -74,8 +75,8 @@ type Proxy struct {
 
 // NewProxy serves a request that has been checked. It calls wake, on any goroutine, when there is more to read.
 func (h *Hub) NewProxy(request *quarryv1.SubscribeRequest, sender *session.Sender, wake func()) (*Proxy, error) {
-	p := &Proxy{hub: h, sender: sender, claimant: fairshare.Claimant(request.GetClaimant()), label: request.GetLabel(), wake: wake, charged: session.ChargeFor(request) / 2, merges: request.GetMerges()}
-	if !p.memory().TryAcquire(p.charged) {
+	p := &Proxy{hub: h, sender: sender, claimant: fairshare.Claimant(request.GetClaimant()), memory: h.sessions.MemoryFor(request), label: request.GetLabel(), wake: wake, charged: session.ChargeFor(request) / 2, merges: request.GetMerges()}
+	if !p.memory.TryAcquire(p.charged) {
 		return nil, session.ErrFull
 	}
 	h.sessions.SubscriberCount.Add(1)
@@ -111,7 +112,7 @@ func (p *Proxy) Dismiss() {
 	p.endChange()
 	p.feed.Close()
 	p.hub.sessions.SubscriberCount.Add(-1)
-	p.memory().Release(p.charged)
+	p.memory.Release(p.charged)
 }
 
 // InChange says that the last message ended in the middle of a change.
@@ -158,8 +159,6 @@ func (p *Proxy) Read(room []byte, now time.Time) (out feedwire.Message, more boo
 	}
 	return out, true, nil
 }
-
-func (p *Proxy) memory() fairshare.Account { return p.hub.sessions.Memory.Of(p.claimant) }
 
 // Open implements merge.Network.
 func (p *Proxy) Open(server string, request *quarryv1.SubscribeRequest) merge.Stream {

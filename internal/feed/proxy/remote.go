@@ -55,7 +55,7 @@ func (p *Proxy) openRemote(server string, request *quarryv1.SubscribeRequest) me
 		r.charged = readerBytes
 	}
 	switch {
-	case !p.memory().TryAcquire(r.charged):
+	case !p.memory.TryAcquire(r.charged):
 		h.leaveCrowd(r.crowd)
 		return p.refused(session.ErrFull)
 	case shared != nil:
@@ -133,7 +133,7 @@ func (r *remoteStream) Close() {
 	r.inflow.Close()
 	h.leaveCrowd(r.crowd)
 	h.PassedOn.Add(-1)
-	r.proxy.memory().Release(r.charged)
+	r.proxy.memory.Release(r.charged)
 }
 
 // ownStream is an inflow that serves one proxy, at its pace. State must not be asked while peek has more.

@@ -74,7 +74,7 @@ func (h *Hub) tapFor(c *crowd, request *quarryv1.SubscribeRequest, after region.
 	h.crowds.mu.Lock()
 	defer h.crowds.mu.Unlock()
 	if c.tap == nil {
-		c.payer = h.sessions.MemoryFor(request)
+		c.payer = h.sessions.Memory.Of(fairshare.Claimant(request.GetClaimant()))
 	}
 	if c.tap == nil && c.size >= leastCrowd && c.payer.TryAcquire(2*tapBytes) || c.tap != nil && c.tap.isOverFor(after) {
 		c.tap.close()

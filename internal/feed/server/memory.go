@@ -49,11 +49,13 @@ const restParts, ownParts, mostParts = 17, 3, 8
 func (b Budget) serving() int64 { return b.rest() / restParts * (restParts - ownParts) }
 
 // share is the unit in which serving is divided. Each kind of buffer has its own, so that subscribers which fill one delay nobody
-// who needs another: three for subscribers, and one each for pages, pins, send buffers and hosted streams.
+// who needs another: three for subscribers, and one each for pages, pins and send buffers. Questions about previous values and hosted streams divide the last.
 func (b Budget) share() int64 { return b.serving() / 7 }
 
 // Hosted returns the share for the long values of hosted streams.
-func (b Budget) Hosted() int64 { return b.share() }
+func (b Budget) Hosted() int64 { return b.share() / 4 }
+
+func (b Budget) questions() int64 { return b.share() - b.Hosted() }
 
 func (b Budget) regions(subscribers capture.Lender, logger *slog.Logger) capture.RegionMemory {
 	part := b.rest() / restParts

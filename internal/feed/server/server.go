@@ -163,7 +163,10 @@ func newServer(config Config) *Server {
 		Address: config.Advertise, Cluster: s.cluster, Timeouts: config.Timeouts, Logger: config.Logger,
 		Log: s.log, Mesh: s.mesh, Writes: writes, NewCapture: config.Stores.NewCapture,
 	})
-	s.sessions = &session.Registry{Source: s.source, Past: history.New(config.Stores, budget.share()), Memory: memory, Pins: session.NewPins(budget.share())}
+	s.sessions = &session.Registry{
+		Source: s.source, Past: history.New(config.Stores, budget.share()), Pins: session.NewPins(budget.share()),
+		Memory: memory, Questions: fairshare.NewPool(budget.questions()),
+	}
 	s.Service = delivery.New(s.sessions, feedconn.NewPool(life, config.TLS), config.Host, budget.share())
 	return s
 }
@@ -202,6 +205,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeatAfter(s.source.Every(source.RenewEvery), "measuring progress", s.source.Measure),
 		s.repeatAfter(s.source.Every(source.RenewEvery), "renewing the lease", s.source.Renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.CheckReach),
+		s.repeat(s.config.Timeouts.Stranded, "reviewing the hosted streams", s.reviewHosted),
 		s.repeat(source.ReviewEvery, "reviewing the shards", s.source.Review),
 	} {
 		running.Go(func() error {
@@ -240,6 +244,20 @@ func (s *Server) saveLog(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// reviewHosted does for hosted streams what the others do for themselves.
+func (s *Server) reviewHosted(context.Context) error {
+	switch host := s.config.Host; {
+	case host == nil:
+	case !s.source.Healthy():
+		host.Review(source.ErrGivingWay)
+	case s.source.CutOff():
+		host.Review(session.ErrStranded)
+	default:
+		host.Review(nil)
+	}
+	return nil
 }
 
 func (s *Server) register(ctx context.Context) error {

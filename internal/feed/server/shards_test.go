@@ -10,9 +10,11 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/server"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
@@ -114,6 +116,24 @@ func TestAStuckServerGivesWay(t *testing.T) {
 	require.Equal(t, second.address, w.shards()[0].GetServer())
 	capture.stuck.Unlock()
 	w.awaitShards(2)
+}
+
+func TestAStuckServerEndsTheHostedStreamsThatStandStill(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	host := hosted.New(w.client, t.TempDir(), 0)
+	w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, Host: host, Timeouts: timeouts.Default})
+	capture := w.newest
+	w.serve(changelog.Limits{})
+	w.awaitShards(2)
+
+	capture.stuck.Lock()
+	defer capture.stuck.Unlock()
+	life, stream, err := host.Admit(w.ctx, "")
+	require.NoError(t, err)
+	defer stream.Close()
+	<-life.Done()
+	require.ErrorIs(t, context.Cause(life), refusal.Unavailable)
 }
 
 func TestRetentionWaitsForAStoreThatIsDown(t *testing.T) {

@@ -472,6 +472,6 @@ func stranding(after time.Duration) timeouts.Set {
 	return limits
 }
 
-func (*world) Previous(context.Context, previous.Question, func(*region.Change) error) error {
+func (*world) Previous(context.Context, previous.Question, bool, func(*region.Change) error) error {
 	return errors.ErrUnsupported
 }

@@ -70,7 +70,7 @@ func (s *Subscriber) nextBatch(room []byte) (changes []byte, more bool, err erro
 	if s.AgainBytes = 0; before != nil {
 		batch.Changes, s.AgainBytes = room[:0:0], before.length // so that the next change is offered, whatever its length
 	}
-	if more, err = s.produce(&batch); err == nil && s.large != nil && s.large.lost {
+	if more, err = s.produce(&batch); err == nil && s.large != nil && (s.large.lost || s.asks && !s.inContents()) {
 		err = ErrLargeLost
 	}
 	return room[:len(batch.Changes)], more || s.large != before, err

@@ -31,7 +31,9 @@ type Registry struct {
 	Past   *history.Past
 	// Memory is for whatever lasts as long as a subscriber, a proxy or a connection. Each request names whose share it takes.
 	Memory *fairshare.Pool
-	Pins   *Pins
+	// Questions takes its place for requests for previous values.
+	Questions *fairshare.Pool
+	Pins      *Pins
 	// SubscriberCount counts proxies in place of their pieces.
 	SubscriberCount atomic.Int64
 	SentBytes       atomic.Uint64
@@ -45,6 +47,9 @@ func ChargeFor(request *quarryv1.SubscribeRequest) int64 {
 
 // MemoryFor returns the account that a request is charged to.
 func (s *Registry) MemoryFor(request *quarryv1.SubscribeRequest) fairshare.Account {
+	if request.GetPreviousOf() != nil {
+		return s.Questions.Of(fairshare.Claimant(request.GetClaimant()))
+	}
 	return s.Memory.Of(fairshare.Claimant(request.GetClaimant()))
 }
 
@@ -79,7 +84,7 @@ func (s *Registry) NewSubscriber(request *quarryv1.SubscribeRequest, sender *Sen
 	}
 	if request.GetContents() {
 		sub.startContents(slices.MaxFunc([][]byte{sp.Keys.Start, request.GetContentsFrom()}, bytes.Compare))
-		sub.ask(request.GetPreviousOf())
+		sub.ask(request.GetPreviousOf(), request.GetLeavesOut())
 	} else {
 		sub.told = after
 	}

@@ -158,9 +158,9 @@ func (s *Subscriber) describe() *quarryv1.Subscriber {
 }
 
 // ask turns the contents that a subscriber is about to read into the answers to a question, unless that is nil.
-func (s *Subscriber) ask(asked previous.Question) {
+func (s *Subscriber) ask(asked previous.Question, leavesOut bool) {
 	if s.asks = asked != nil; s.asks {
-		s.query.Inquiry, s.query.Through = history.NewInquiry(asked), max(s.floor, asked.Newest())
+		s.query.Inquiry, s.query.Through = history.NewInquiry(asked, leavesOut), max(s.floor, asked.Newest())
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/shelf"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
@@ -172,14 +173,9 @@ func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.R
 	defer feed.Close()
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	w.Header().Set("Cache-Control", "no-store")
-	out := &lineWriter{to: w, guest: guest, control: http.NewResponseController(w)}
+	out := &lineWriter{to: w, control: http.NewResponseController(w)}
 	defer out.keepAlive(feed.Context())()
-	for err == nil {
-		var batch client.Batch
-		if batch, err = feed.Next(); err == nil {
-			err = c.send(feed, &batch, out)
-		}
-	}
+	err = guest.Pass(feed.Next, func(batch *client.Batch) error { return c.send(feed, guest.Shelf, batch, out) })
 	if cause := screened(r, err); !refusal.Retryable(cause) && ctx.Err() == nil {
 		_ = out.writeLine(map[string]string{"error": cause.Error()})
 	}
@@ -187,17 +183,20 @@ func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.R
 	panic(http.ErrAbortHandler)
 }
 
-func (c *consumers) send(feed *client.Subscription, batch *client.Batch, out *lineWriter) error {
-	length := 0
+func (c *consumers) send(feed *client.Subscription, values *shelf.Shelf, batch *client.Batch, out *lineWriter) error {
+	length := values.Bytes()
 	for _, change := range batch.Changes {
 		length += change.Size()
 	}
+	open := func(given []byte) ([]byte, sink.Pieces) { return c.open(values.Open(given)) }
 	return out.write(func(w io.Writer) error {
 		c.encoders <- struct{}{}
 		defer func() { <-c.encoders }()
 		pieces := bufio.NewWriterSize(betweenTurns{w, c.encoders}, min(pieceBytes, length+1<<10))
 		for i := range batch.Changes {
-			sink.WriteChange(pieces, &batch.Changes[i])
+			if err := sink.WriteChangeFrom(pieces, &batch.Changes[i], open); err != nil {
+				return err
+			}
 		}
 		if batch.Resolved != 0 {
 			line := sink.ResolvedLine(batch.Resolved)
@@ -206,6 +205,22 @@ func (c *consumers) send(feed *client.Subscription, batch *client.Batch, out *li
 		}
 		return pieces.Flush()
 	})
+}
+
+// open returns a value, or else its pieces. Their reader has a turn, and gives that up while it waits for the disk.
+func (c *consumers) open(value shelf.Value) ([]byte, sink.Pieces) {
+	if whole, inMemory := value.Whole(); inMemory {
+		return whole, nil
+	}
+	return nil, func(use func([]byte) error) error {
+		<-c.encoders
+		defer func() { c.encoders <- struct{}{} }()
+		return value.EachPiece(func(piece []byte) error {
+			c.encoders <- struct{}{}
+			defer func() { <-c.encoders }()
+			return use(piece)
+		})
+	}
 }
 
 // betweenTurns gives up its turn while it writes, so that a consumer which reads nothing holds up no other.
@@ -223,7 +238,6 @@ func (b betweenTurns) Write(piece []byte) (int, error) {
 // lineWriter sends whole lines at once.
 type lineWriter struct {
 	control *http.ResponseController
-	guest   *hosted.Stream
 
 	mu    sync.Mutex
 	to    io.Writer
@@ -233,20 +247,11 @@ type lineWriter struct {
 func (l *lineWriter) write(lines func(io.Writer) error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := lines(l); err != nil {
+	if err := lines(l.to); err != nil {
 		return err
 	}
 	l.wrote = time.Now()
-	l.guest.Writing()
-	defer l.guest.Written()
 	return l.control.Flush()
-}
-
-// Write is for write's lines alone.
-func (l *lineWriter) Write(piece []byte) (int, error) {
-	l.guest.Writing()
-	defer l.guest.Written()
-	return l.to.Write(piece)
 }
 
 func (l *lineWriter) writeLine(line any) error {
@@ -260,11 +265,7 @@ func (l *lineWriter) keepAlive(feed context.Context) (stop func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
 		<-ctx.Done()
-		deadline := time.Now()
-		if !errors.Is(context.Cause(ctx), hosted.ErrStalled) {
-			deadline = deadline.Add(lastWords)
-		}
-		_ = l.control.SetWriteDeadline(deadline)
+		_ = l.control.SetWriteDeadline(time.Now().Add(lastWords))
 	})
 	running.Go(func() {
 		for alive := true; alive; alive = wake.Sleep(ctx, resolvedEvery) {

@@ -16,7 +16,7 @@ import (
 )
 
 // A subscription's window is the most credit that it holds, and so the most that waits for it here.
-// Each has feedwire.InitialCredit, and those that read fast share feedBudget on top of that.
+// Each has what it started with, and those that read fast share feedBudget on top of that.
 const (
 	feedBudget, maxWindow = 32 << 20, 4 << 20
 	// Credit is given back half a window at a time. A window doubles if that takes less than
@@ -52,6 +52,7 @@ type Stream struct {
 	// The stream's lock guards the rest too. owed is the part of the window that is neither with the server
 	// nor waiting to be read.
 	window, owed int
+	least        int
 	closed       bool
 }
 
@@ -88,7 +89,8 @@ func (r *received) recycle() {
 func (p *Pool) Stream(ctx context.Context, address string, request *quarryv1.SubscribeRequest, arrived func(pressing bool)) *Stream {
 	request.TakesCreditBack = true
 	encoded, err := proto.Marshal(request)
-	s := &Stream{arrived: arrived, window: feedwire.InitialCredit, granted: time.Now(), err: refusal.Invalid.If(err)}
+	least := feedwire.CreditFor(request.GetCredit())
+	s := &Stream{arrived: arrived, window: least, least: least, granted: time.Now(), err: refusal.Invalid.If(err)}
 	if err == nil {
 		p.open(address, encoded, s)
 		s.unhook = context.AfterFunc(ctx, func() {
@@ -110,7 +112,7 @@ func (s *Stream) release() {
 	s.conn.cancel(s.id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.resize(feedwire.InitialCredit)
+	s.resize(s.least)
 	s.closed = true
 }
 
@@ -119,7 +121,7 @@ func (s *Stream) resize(window int) {
 	s.conn.pool.lending.Lock()
 	defer s.conn.pool.lending.Unlock()
 	// None takes more than half of what is left, so a latecomer finds some.
-	if change := min(max(window, feedwire.InitialCredit), maxWindow) - s.window; !s.closed && 2*change <= feedBudget-s.conn.pool.lent {
+	if change := min(max(window, s.least), maxWindow) - s.window; !s.closed && 2*change <= feedBudget-s.conn.pool.lent {
 		s.window, s.owed, s.conn.pool.lent = s.window+change, s.owed+change, s.conn.pool.lent+change
 	}
 }

@@ -22,6 +22,9 @@
 //   - left, with probe: the subscriber has left for a server that is on time, so more of the others should compare.
 //   - previous_of, with contents: in their place, send these changes back, each with the value that it replaced. They are
 //     encoded as a SubscribeResponse's are, in order of key and timestamp, and are later than after.
+//     A server that is short of memory may end such a request as overloaded at any moment, and the rest should be asked for in pieces.
+//   - leaves_out, with previous_of: the server may pass over a change whose store has failed, or has not resolved it.
+//   - credit: unless it is 0, it takes the place of InitialCredit, as far as LeastCredit.
 package feedwire
 
 import (
@@ -95,6 +98,22 @@ func ReadChange(data []byte, c *region.Change) int {
 		return 0
 	}
 	return size
+}
+
+// ReadHead decodes the timestamp and key of the change that data is the beginning of, and returns where its value begins and
+// how long that is. It returns 0 if data ends before that, or the change has no value.
+func ReadHead(data []byte, c *region.Change) (valueAt, length int) {
+	_, n := binary.Uvarint(data[min(1, len(data)):])
+	key, read := field(data[min(max(n, 0)+keyAt, len(data)):], tagKey)
+	at := n + keyAt + read
+	if n <= 0 || read == 0 || at == len(data) || data[at] != tagValue {
+		return 0, 0
+	}
+	if _, n = binary.Uvarint(data[at+1:]); n <= 0 {
+		return 0, 0
+	}
+	c.Key, c.Timestamp = key, TimestampOf(data)
+	return at + 1 + n, ChangeBytes(data[at:]) - 1 - n
 }
 
 // Parts puts together a change that comes in several frames. The zero value is ready.

@@ -1,6 +1,7 @@
 package feedwire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // refusal with ID 0 ends them all.
 //
 // The server sends a subscription nothing while it has no credit. It starts with InitialCredit, and
-// each byte of changes uses one. A frame may overdraw it by up to Overdraft.
+// each byte of changes uses one. A frame may overdraw it by up to Overdraft, or what it started with if that is less.
 const Protocol = "QFS2"
 
 // The ops of Protocol, besides wire.OpRefused.
@@ -34,11 +35,18 @@ const (
 	KeepAlive = 250 * time.Millisecond
 	// InitialCredit is what a new subscription may be sent.
 	InitialCredit = 64 << 10
+	// LeastCredit is the least that it may ask for instead.
+	LeastCredit = 2 << 10
 	// Overdraft lets a change of ordinary size be sent whole, however little credit is left.
 	Overdraft = 16 << 10
 	// HeaderBytes is the room that a batch needs in front of its changes.
 	HeaderBytes = 17
 )
+
+// CreditFor returns what a subscription starts with, and always may have, if its request asks for some credit.
+func CreditFor(asked uint32) int {
+	return int(min(max(cmp.Or(asked, InitialCredit), LeastCredit), InitialCredit))
+}
 
 // Message is what one batch says: whole changes and then perhaps a resolved timestamp, or else some of one long change.
 type Message struct {

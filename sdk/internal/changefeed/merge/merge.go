@@ -57,7 +57,10 @@ type Config struct {
 	ContentsFrom  []byte
 	ResolvedEvery time.Duration
 	// PreviousOf, with Contents, asks for its answers in their place. Nothing that follows those is of use.
+	// The feed ends if a server is overloaded, so that less can be asked.
 	PreviousOf previous.Question
+	// LeavesOut lets the answers pass over changes whose stores do not give them.
+	LeavesOut bool
 
 	Directory *Directory
 	Network   Network

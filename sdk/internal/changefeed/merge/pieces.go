@@ -76,6 +76,9 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 	case errors.Is(err, ErrShortLog):
 	case errors.Is(err, ErrElsewhere):
 		f.trouble, p.retryAt = err, now.Add(shortestPause)
+	case errors.Is(err, refusal.Overloaded) && f.config.PreviousOf != nil:
+		f.config.Directory.avoid(p.server, now.Add(avoidFailed), now)
+		f.err = err
 	// An address on the list may since have been taken by another cluster's server.
 	case refusal.Retryable(err) || errors.Is(err, refusal.WrongCluster):
 		f.config.Directory.avoid(p.server, now.Add(avoidFailed), now)
@@ -180,7 +183,7 @@ func (f *Feed) open(p *piece, now time.Time) {
 		request.ContentsFrom = f.contentsFrom
 	}
 	if request.Contents {
-		request.PreviousOf = f.config.PreviousOf.Within(p.keys)
+		request.PreviousOf, request.LeavesOut = f.config.PreviousOf.Within(p.keys), f.config.LeavesOut
 	}
 	request.UnlessHistory = p.search.isPatient(now) && allSound(f.cover(p.keys, now, func(o *offer) bool { return isDirect(o) && o.server != p.server && p.search.untried(o) }))
 	p.stream = f.config.Network.Open(p.server, request)

@@ -21,8 +21,11 @@ type Reader interface {
 }
 
 // Follow is New for one or more ranges, which are in order and apart, in place of config.Keys. The keys between them cost nothing,
-// and hold nothing up.
+// and hold nothing up. Nor do the ranges that config.PreviousOf, which must then have some of their keys, asks nothing of.
 func Follow(ranges []region.Range, config Config, now time.Time) Reader {
+	if config.PreviousOf != nil {
+		ranges = slices.DeleteFunc(slices.Clone(ranges), func(keys region.Range) bool { return !config.PreviousOf.Touches(keys) })
+	}
 	if config.Keys = ranges[0]; len(ranges) == 1 {
 		return New(config, now)
 	}

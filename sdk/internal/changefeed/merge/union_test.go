@@ -162,17 +162,17 @@ func TestEachChangeIsAnsweredOnceWhateverBreaks(t *testing.T) {
 		n, ranges, wanted := newFlakyServers(seed)
 		var waiting previous.Waiting
 		asked := slices.DeleteFunc(slices.Clone(n.changes[flakyAfter:]), func(c region.Change) bool { return !wanted(c.Key) || c.Key[0] == byte(seed%10) })
-		waiting.Add(slices.Concat(asked, asked[:3]), flakyEnd)
-		question, _ := waiting.Ask()
+		waiting.Add(slices.Concat(asked, asked[:3])...)
+		question, _ := waiting.Ask(previous.MostChanges)
 		answered := 0
 		followFlaky(t, n, ranges, Config{PreviousOf: question}, func(answers []region.Change, _ region.Timestamp) bool {
-			changes, resolved, err := waiting.Answer(answers)
+			changes, err := waiting.Answer(answers)
 			require.NoError(t, err, "seed %d", seed)
 			for _, c := range changes {
 				require.Equal(t, c.Value, c.Before.Value, "these servers answer with the change itself")
 			}
 			answered += len(changes)
-			return resolved == flakyEnd
+			return waiting.Answered()
 		})
 		require.Len(t, asked, answered)
 	}

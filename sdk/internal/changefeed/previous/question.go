@@ -69,6 +69,12 @@ func (q Question) Within(keys region.Range) Question {
 	return q[:len(q)-len(q.Past(region.Change{Key: keys.End}))]
 }
 
+// Touches reports whether any change is to keys.
+func (q Question) Touches(keys region.Range) bool {
+	var first region.Change
+	return feedwire.ReadChange(q.Past(region.Change{Key: keys.Start}), &first) > 0 && keys.Contains(first.Key)
+}
+
 // Rest returns all but the first n changes.
 func (q Question) Rest(n int) Question {
 	for ; n > 0; n-- {
@@ -77,12 +83,13 @@ func (q Question) Rest(n int) Question {
 	return q
 }
 
-// Answered returns what is left after a run of answers, whose last may be cut short.
+// Answered returns what is left after a run of answers, whose last may be cut short after its key.
 func (q Question) Answered(run []byte) Question {
-	for ; feedwire.ChangeBytes(run) > 0; q = q.Rest(1) {
-		run = run[min(feedwire.ChangeBytes(run), len(run)):]
+	for size := feedwire.ChangeBytes(run); size > 0 && size < len(run); size = feedwire.ChangeBytes(run) {
+		run = run[size:]
 	}
-	return q
+	key, _ := feedwire.LastKey(run)
+	return q.Past(region.Change{Key: key, Timestamp: feedwire.TimestampOf(run)})
 }
 
 // Newest returns the latest timestamp, or 0.

@@ -27,7 +27,12 @@ type File struct {
 
 // New returns a file in the temporary folder. It is gone when ctx ends, or Discard is called.
 func New(ctx context.Context, prefix string, blockBytes int) (*File, error) {
-	file, err := os.CreateTemp("", prefix)
+	return NewIn(ctx, "", prefix, blockBytes)
+}
+
+// NewIn is New for another folder.
+func NewIn(ctx context.Context, dir, prefix string, blockBytes int) (*File, error) {
+	file, err := os.CreateTemp(dir, prefix)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,13 @@
+# JF7: questions filled a server's memory, and none could finish
+
+**Found by** a model acting as a tester, with real servers.
+
+**How it showed.** 400 subscribers with 64 prefixes and previous values stood still after one write, and the server refused all others.
+
+**Cause.** A question opened a stream for every range, and kept each until all were answered. Every question had some of its streams, and waited for the rest.
+
+**Fix.** A question goes only to the ranges that it asks about. By [the rule](../delivery/waiting-holds-nothing.md), its streams take nothing from subscribers, give way once they stand still, and are all closed when one is refused.
+
+**Test.** `TestACrowdThatWaitsForAStoreHoldsUpNoSubscriberToOtherKeys` has subscribers whose questions touch all 64 ranges.
+
+**Cost.** None measured.

@@ -1,0 +1,55 @@
+# Whoever waits holds nothing that another needs
+
+**Problem.** Six bugs had one cause. Memory that all subscribers share was held across a wait for a store or a socket, and each pool chose its victim by a timer.
+A dead store then stopped subscribers to live ones, for a minute ([JF3, JD1](../bugs/JF3.md)) or for good ([JD3](../bugs/JD3.md)), and a crowd could deadlock with no fault at all ([JF7](../bugs/JF7.md)).
+
+**Rule.** Nobody waits for shared memory. Whoever needs some gets all of it at once, or does without, or takes it from one that stands still and can ask again.
+
+## Long values of hosted streams
+
+A stream over HTTP, or over gRPC with previous values, holds a long value while its store is asked for the previous one, and while its consumer reads.
+
+| Option | Why not |
+|---|---|
+| Drop the value before asking, and read it again | The wait for the socket is left, and with it both timers and [HC3](../bugs/HC3.md) |
+| Pass the parts straight through | A JSON line must know whether the whole value is text before it begins, and has two values |
+| Map a file into memory | No encoder would change. But the pages count as the process's, and a failing disk is a crash |
+| Encode into a file, under a short turn | A stalled consumer costs 32 MiB of writing before it stalls, and the others wait for that |
+| **Memory if it is free, and otherwise a file, encoded piece by piece** | Chosen. Only this was built |
+
+A ticket of 24 bytes stands for the value, so the code between is unchanged. It begins with a secret of the stream's, or a stored value could pass for one.
+A first sketch found values by key and timestamp, where a repeated change could have been given an empty value after the first was freed.
+The files are in the data folder, of whose disk the log leaves half free. They have no names, and each block has a checksum.
+
+`stallPatience`, `longPatience`, the queue and the goroutine that looked for victims are gone.
+
+| One run each, on four shared cores | Before | After |
+|---|---|---|
+| 300 KiB from a live store, beside eight consumers of a dead one | 58 s | 8 ms |
+| 8 MiB beside 100 stalled consumers, to its first byte | 39 s | under 1.4 s, with the start of the cluster |
+
+## Questions about previous values
+
+| Option | Why not |
+|---|---|
+| Questions short enough for each subscriber's own memory | 300 changes for each round trip |
+| Cut a waiting question down to its first change | Those still take 18 KiB each, times 64 ranges |
+| End questions by a timer | Their subscribers come back with the same ones |
+| **A pool of their own, in which a newcomer ends the question that has longest sent nothing** | Chosen. It covers dead stores, hung reads, stalled readers and future timestamps alike |
+
+A client whose question is ended or refused asks about a quarter as many changes, after a pause. So a crowd on a hung store shrinks to a few bytes each.
+The question is ended on the newcomer's goroutine, since its own may be stuck in a socket. The pool is three quarters of what long values had.
+
+## A dead store within a feed
+
+The server may now leave out the changes whose store has failed, or has not resolved them. It decides that as it does for history behind a stuck key, and not by a timer, so a slow store is still waited for.
+The client sets those changes aside with all later ones to their keys, and holds its resolved timestamp before the oldest ([KN17](../bugs/KN17.md)).
+It keeps one question about the first of them open, which is short and makes retention wait. Every 5 s it asks about them all, since they may be of two stores.
+
+A server that gathers for another drops the permission, since a long answer that is begun again must be the same one.
+
+## Costs
+
+- Long values beyond 32 MiB in all, at the default memory, go through the disk: at most 32 MiB for each of 128 streams. If that fails too, the stream ends and says why.
+- A hosted stream with many ranges starts with less credit for each, so its first bursts take a few more round trips.
+- A store that has frozen, and not died, delays each question that has new keys of its by about 5 s.
