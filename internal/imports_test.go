@@ -45,7 +45,7 @@ var (
 )
 
 var (
-	forTestsOnly = []string{"internal/replica/regionmodel", "internal/replica/replicatest", "internal/consensus/disk/memdisk"}
+	forTestsOnly = []string{"internal/replica/regionmodel", "internal/replica/replicatest", "internal/replica/plan/plantest", "internal/consensus/disk/memdisk"}
 	// A program that imports the public packages takes on none of these.
 	serversModules = []string{"raft", "pebble", "prometheus", "grpc-gateway", "quarry/server"}
 	serversNames   = []string{"grpc.NewServer", "x509.CreateCertificate"}

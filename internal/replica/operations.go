@@ -99,7 +99,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.SurveyService_GetSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.GetSurvey)},
 		{method: pb.SurveyService_FinishSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.FinishSurvey)},
 		{method: pb.SurveyService_AbandonSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.AbandonSurvey)},
-		{method: pb.SurveyService_AnswerSurvey_FullMethodName, maxBytes: command, writes: true, call: call(surveys.AnswerSurvey)},
+		{method: pb.SurveyService_AnswerSurvey_FullMethodName, maxBytes: command, writes: true, call: surveys.answerSurvey()},
 		{method: pb.SurveyService_GetPlan_FullMethodName, maxBytes: readBytes, read: reading.List(surveys.GetPlan)},
 		{method: pb.SurveyService_ClaimFirst_FullMethodName, maxBytes: readBytes, writes: true, call: call(surveys.ClaimFirst)},
 

@@ -123,7 +123,7 @@ func Open(config Config) (*Server, error) {
 	s.writes.Bind(s.node)
 	s.state.Map.PostponeIndex(s.node.Replaying)
 	s.state.Map.IsNews = s.node.IsNews
-	s.surveyor = surveying.New(s.state, surveyService{s})
+	s.surveyor = surveying.New(s.state, surveyService{s}, config.Dir)
 	s.door = restore.NewDoor(s.state, s.node, s.writes, config.TLS)
 	s.reads = reading.New(s.node, s.state)
 	s.timestamps = timestamps.New(s.node, s.state, s.writes)

@@ -3,10 +3,16 @@ package replica
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
+
+// shortAnswerBytes is more than an answer with no page takes. Only such a one has reason to wait for the log.
+const shortAnswerBytes = 1 << 10
 
 // surveyService holds the operations of surveys. It is also the surveyor's way to the log.
 type surveyService struct{ *Server }
@@ -44,11 +50,24 @@ func (s surveyService) FinishSurvey(ctx context.Context, request *quarryv1.Finis
 	return &quarryv1.FinishSurveyResponse{}, s.surveyor.Finish(request)
 }
 
-func (s surveyService) AnswerSurvey(ctx context.Context, request *quarryv1.AnswerSurveyRequest) (*quarryv1.AnswerSurveyResponse, error) {
-	if err := s.writes.Lead(ctx); err != nil {
-		return nil, err
+// answerSurvey decodes one page at a time. Every store sends its own at once, and they would take every core, and ten times their length in memory.
+func (s surveyService) answerSurvey() func(context.Context, []byte) (proto.Message, error) {
+	turn := semaphore.NewWeighted(1)
+	answer := call(func(ctx context.Context, request *quarryv1.AnswerSurveyRequest) (*quarryv1.AnswerSurveyResponse, error) {
+		return s.surveyor.Answer(ctx, request)
+	})
+	return func(ctx context.Context, body []byte) (proto.Message, error) {
+		if err := s.writes.Lead(ctx); err != nil {
+			return nil, err
+		}
+		if len(body) > shortAnswerBytes {
+			if err := turn.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer turn.Release(1)
+		}
+		return answer(ctx, body)
 	}
-	return s.surveyor.Answer(ctx, request)
 }
 
 func (s surveyService) GetPlan(request *quarryv1.GetPlanRequest) *quarryv1.GetPlanResponse {

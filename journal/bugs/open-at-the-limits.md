@@ -9,7 +9,6 @@
 | JL3 | Regions borrow from the subscribers' memory, and nothing takes it back from a subscriber |
 | JL5 | Each store may take 16 MiB for claims and wanted ranges, and nothing bounds the sum |
 | JL6 | Every region past version 2²³ gets the highest rank, whatever its term |
-| JL8 | The leader keeps every claim of a survey on the heap, with its keys |
 | JV2 | Only 256 refused ranges are remembered for an heir's next tick |
 | JU2 | A drain is refused if any region cannot move, and the survey advises one for the sake of the others |
 | JU7 | Separate slips in the messages of `restore`, `hot`, `size --endpoints`, `planner` and `status` |

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 
@@ -14,97 +15,92 @@ type Stuck struct {
 	Store uint64
 }
 
-// judgeCopies sets aside the superseded copies whose first key no other has, since nobody is left to tell their stores to delete them.
+// judgeCopies fills in all but the grants for stores that keep no claims, and returns the keys that need those.
+func (p *Plan) judgeCopies(copies Claims, answers []Answer) (lost []region.Range) {
+	var superseded, leaderless bool
+	lost = uncovered(where(copies, func(_ int, h Held) bool {
+		superseded, leaderless = superseded || h.Superseded, leaderless || len(h.Peers) > 0
+		return !h.Superseded
+	}))
+	p.Kept, p.Outranked = copies, none
+	if superseded && len(lost) > 0 {
+		p.Kept, p.Outranked = findLeftBehind(copies, lost).divide(copies)
+		lost = uncovered(p.Kept)
+	}
+	if leaderless {
+		p.Stuck = findStuck(p.Kept, answers)
+	}
+	return lost
+}
+
+// findLeftBehind finds the superseded copies whose first key no other has, since nobody is left to tell their stores to delete them.
 // The map can be wrong, and the operator agrees only to the loss of the keys that are granted. So each of those copies'
 // other keys must stay in newer copies alone.
-func judgeCopies(copies []Held) (kept, outranked []Held) {
-	lost := uncovered(slices.DeleteFunc(slices.Clone(copies), func(h Held) bool { return h.Superseded }))
-	goes := make([]bool, len(copies))
-	for i, h := range copies {
-		goes[i] = covers(lost, h.Range.Start)
+func findLeftBehind(copies Claims, lost []region.Range) (goes marks) {
+	for h := range copies {
+		goes = append(goes, covers(lost, h.Range.Start))
 	}
-	for again := len(lost) > 0; again; {
+	for again := slices.Contains(goes, true); again; {
 		again = false
-		for i, j := range overlapping(copies) {
-			if goes[i] && !goes[j] && (copies[j].Epoch.Compare(copies[i].Epoch) <= 0 || copies[j].Range.Contains(copies[i].Range.Start)) {
-				goes[i], again = false, true
+		sweep(copies, func(a, b *open) {
+			if goes.has(a.at) && !goes.has(b.at) && (b.Epoch.Compare(a.Epoch) <= 0 || b.Range.Contains(a.Range.Start)) {
+				goes[a.at], again = false, true
 			}
-		}
+		}, func(*open) {})
 	}
-	for i, h := range copies {
-		if goes[i] {
-			outranked = append(outranked, h)
-		} else {
-			kept = append(kept, h)
-		}
-	}
-	return kept, outranked
+	return goes
 }
 
 // findStuck looks for keys whose every copy has no leader, and too few peers that could vote for it. Such a copy may be
 // the last, or hold a live region's keys too, so no plan deletes it.
-func findStuck(kept []Held, answers []Answer) (stuck []Stuck) {
+func findStuck(kept Claims, answers []Answer) iter.Seq[Stuck] {
 	_, unserved := findUnable(kept, answers, nil)
-	unable, unserved := findUnable(kept, answers, unserved)
-	for _, h := range unable {
-		gaps := endingAfter(unserved, h.Range.Start)
-		if len(gaps) == 0 || !h.Range.Overlaps(gaps[0]) {
-			continue
-		}
-		keys := gaps[0]
-		if bytes.Compare(keys.Start, h.Range.Start) < 0 {
-			keys.Start = h.Range.Start
-		}
-		if end := h.Range.End; len(end) > 0 && keys.EndsAfter(end) {
-			keys.End = end
-		}
-		stuck = append(stuck, Stuck{keys, h.Store})
+	if len(unserved) == 0 {
+		return none
 	}
-	return stuck
+	unable, unserved := findUnable(kept, answers, unserved)
+	return func(yield func(Stuck) bool) {
+		for h := range unable {
+			gaps := endingAfter(unserved, h.Range.Start)
+			if len(gaps) > 0 && h.Range.Overlaps(gaps[0]) && !yield(Stuck{cloneRange(intersect(gaps[0], h.Range)), h.Store}) {
+				return
+			}
+		}
+	}
 }
 
 // findUnable returns the copies that can have no leader, and the keys that no other has. A copy whose first key is dead
 // never learns of a split, and so is no help to the other pieces.
-func findUnable(kept []Held, answers []Answer, dead []region.Range) (unable []Held, unserved []region.Range) {
-	peersOf := func(h Held) []uint64 {
-		own, _ := find(answers, h.Store)
-		return answers[own].Leaderless[h.ID]
-	}
-	votes := map[int][]uint64{}
-	// A follower may still hear a leader whose majority has been removed.
-	doomed := map[int]bool{}
-	for i, j := range overlapping(kept) {
-		if kept[i].ID == kept[j].ID && kept[i].Epoch == kept[j].Epoch && lacksStores(kept[j], answers) {
-			doomed[i] = true
+func findUnable(kept Claims, answers []Answer, dead []region.Range) (unable Claims, unserved []region.Range) {
+	var found marks
+	sweep(kept, func(a, b *open) {
+		// A follower may still hear a leader whose majority has been removed.
+		if len(a.Peers) == 0 && a.ID == b.ID && a.Epoch == b.Epoch && lacksStores(b.Claim, answers) {
+			a.doomed = true
 		}
 		// A later copy votes for no earlier one. A learner is among its own peers, but not among its fellows'.
-		order, theirs := kept[j].Epoch.Compare(kept[i].Epoch), peersOf(kept[j])
-		if slices.Contains(peersOf(kept[i]), kept[j].Store) && kept[j].Range.Contains(kept[i].Range.Start) && !covers(dead, kept[j].Range.Start) &&
-			(order < 0 || order == 0 && slices.Contains(theirs, kept[i].Store)) {
-			votes[i] = append(votes[i], kept[j].Store)
+		order := b.Epoch.Compare(a.Epoch)
+		if slices.Contains(a.Peers, b.Store) && b.Range.Contains(a.Range.Start) && !covers(dead, b.Range.Start) &&
+			(order < 0 || order == 0 && slices.Contains(b.Peers, a.Store)) {
+			a.votes = append(a.votes, b.Store)
 		}
-	}
-	var able []Held
-	for i, h := range kept {
-		own, _ := find(answers, h.Store)
-		if peers := peersOf(h); len(peers) == 0 && !doomed[i] || slices.Contains(peers, h.Store) && elects(append(votes[i], h.Store), peers, answers[own].Swapping[h.ID]) {
-			able = append(able, h)
-		} else {
-			unable = append(unable, h)
+	}, func(c *open) {
+		c.votes = append(c.votes, c.Store)
+		if able := len(c.Peers) == 0 && !c.doomed || slices.Contains(c.Peers, c.Store) && elects(c.votes, c.Peers, c.Swapping); !able {
+			found.add(c.at)
 		}
-	}
+	})
+	able, unable := found.divide(kept)
 	return unable, uncovered(able)
 }
 
 // lacksStores says that a copy has no leader, and that too few of its peers' stores are left to elect one.
-func lacksStores(h Held, answers []Answer) bool {
-	own, _ := find(answers, h.Store)
-	peers := answers[own].Leaderless[h.ID]
-	left := slices.DeleteFunc(slices.Clone(peers), func(store uint64) bool {
+func lacksStores(c *Claim, answers []Answer) bool {
+	left := slices.DeleteFunc(slices.Clone(c.Peers), func(store uint64) bool {
 		_, asked := find(answers, store)
 		return !asked
 	})
-	return len(peers) > 0 && !elects(left, peers, answers[own].Swapping[h.ID])
+	return len(c.Peers) > 0 && !elects(left, c.Peers, c.Swapping)
 }
 
 // elects says whether votes are a majority of peers, or in a swap, of those before it and of those after it.
@@ -119,6 +115,17 @@ func elects(votes, peers, swapping []uint64) bool {
 		}
 		return 2*count <= len(peers)-1
 	})
+}
+
+// intersect is for two ranges that overlap.
+func intersect(keys, other region.Range) region.Range {
+	if bytes.Compare(keys.Start, other.Start) < 0 {
+		keys.Start = other.Start
+	}
+	if len(other.End) > 0 && keys.EndsAfter(other.End) {
+		keys.End = other.End
+	}
+	return keys
 }
 
 func covers(ranges []region.Range, key []byte) bool {

@@ -5,7 +5,6 @@
 package plan
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,17 +17,16 @@ import (
 // Answer is what one store holds.
 type Answer struct {
 	Store uint64
-	// KeepsClaims says that it has the only copy of what it owns. Otherwise Claims are copies, of which no plan picks one.
+	// KeepsClaims says that it has the only copy of what it owns. Otherwise its claims are copies, of which no plan picks one.
 	KeepsClaims bool
 	// Draining, which a cordon sets too, keeps it from being granted keys that it has no spare of.
 	Draining bool
 	// Gone says that it was removed before a restore, so that others may have taken its keys over.
 	Gone bool
 	// Plan is the last that it saved.
-	Plan   Name
-	Claims []Claim
-	// Leaderless has, by ID, the peers of those of its copies that have no leader. Swapping has the two that one is exchanging.
-	Leaderless, Swapping map[uint64][]uint64
+	Plan Name
+	// Listed is how many claims it has.
+	Listed int
 }
 
 // Name names an earlier plan, and has the IDs of the stores that it asked, in order.
@@ -51,18 +49,14 @@ type Claim struct {
 	Taker uint64
 	// Rejoined is the mark with which a spare's folder came back under a new ID, if it did. It is only for the operator to see.
 	Rejoined region.Mark
+	// Peers are those of a copy that has no leader, and Swapping the two that it is exchanging, if it is.
+	Peers, Swapping []uint64
 	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
 	Spare, Doubted bool
 	// Recent says that it began to leave under the store's last plan, and Missed that its taker was given up without having served it.
 	Recent, Missed bool
 	// Superseded says, of a store that keeps no claims, that the region went on without it.
 	Superseded bool
-}
-
-// Held is a claim and its store.
-type Held struct {
-	*Claim
-	Store uint64
 }
 
 // Grant gives a store keys that have no owner.
@@ -79,66 +73,50 @@ type Grant struct {
 // Pick names a store's copy of a region, or with Region 0, all its copies.
 type Pick struct{ Store, Region uint64 }
 
-// Plan is the outcome of a survey. Its lists are in key order, and share the answers' memory.
+// Plan is the outcome of a survey. Its lists are in key order, and are worked out from the claims each time that they are run.
 type Plan struct {
 	// Kept stay as they are, but one whose taker has been removed returns to its giver. Outranked become spares, or without claims, are deleted.
-	Kept, Outranked []Held
+	Kept, Outranked Claims
 	// Grants cover the keys that Kept does not. They need the operator's consent.
-	Grants []Grant
+	Grants iter.Seq[Grant]
 	// Stuck are among Kept, and in the same order. They are only for the operator to see.
-	Stuck []Stuck
+	Stuck iter.Seq[Stuck]
 }
 
-// Make returns the plan for answers, which are in order of store. An error says what the operator must do first.
+// Make returns the plan for answers, which are in order of store, and all their claims. An error says what the operator must do first.
 // No store that was removed since their last plan may have served a claim that was released at intactFrom or later.
 // A lost key starts from the first of preferred that has it.
-func Make(answers []Answer, intactFrom region.Timestamp, preferred ...Pick) (*Plan, error) {
+func Make(answers []Answer, all Claims, intactFrom region.Timestamp, preferred ...Pick) (*Plan, error) {
 	if err := cmp.Or(checkOneKind(answers), checkNoRivals(answers)); err != nil {
 		return nil, err
 	}
-	var claims, spares []Held
-	for _, a := range answers {
-		for i := range a.Claims {
-			if held := (Held{&a.Claims[i], a.Store}); held.Spare {
-				spares = append(spares, held)
-			} else {
-				claims = append(claims, held)
-			}
-		}
-	}
-	slices.SortFunc(claims, func(a, b Held) int {
-		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(a.Store, b.Store))
-	})
-	p := new(Plan)
+	p, claims := &Plan{Stuck: none[Stuck]}, where(all, func(_ int, h Held) bool { return !h.Spare })
+	var lost []region.Range
+	// outranked has the places among claims of those that lost keys may start from.
+	var outranked marks
 	if answers[0].KeepsClaims {
 		var err error
-		if p.Kept, p.Outranked, err = judge(claims, answers, intactFrom); err != nil {
+		if outranked, err = judge(claims, answers, intactFrom); err != nil {
 			return nil, err
 		}
-		spares = append(spares, p.Outranked...)
+		p.Kept, p.Outranked = outranked.divide(claims)
+		lost = uncovered(p.Kept)
 	} else {
-		p.Kept, p.Outranked = judgeCopies(claims)
-		p.Stuck = findStuck(p.Kept, answers)
+		lost = p.judgeCopies(claims, answers)
 	}
-	p.Grants = grant(uncovered(p.Kept), spares, answers, preferred)
-	return p, nil
-}
-
-// overlapping yields, both ways round, the indexes of each two that share a key. held is in key order. To bound the work,
-// one that its own store's next overlaps meets none after that.
-func overlapping(held []Held) iter.Seq2[int, int] {
-	return func(yield func(int, int) bool) {
-		var open []int
-		for i, h := range held {
-			open = slices.DeleteFunc(open, func(j int) bool { return !held[j].Range.EndsAfter(h.Range.Start) })
-			for _, j := range open {
-				if !yield(i, j) || !yield(j, i) {
-					return
-				}
+	spares := func(yield func(Held) bool) {
+		at := -1
+		for h := range all {
+			if !h.Spare {
+				at++
 			}
-			open = append(slices.DeleteFunc(open, func(j int) bool { return held[j].Store == h.Store }), i)
+			if (h.Spare || outranked.has(at)) && !yield(h) {
+				return
+			}
 		}
 	}
+	p.Grants = grant(lost, spares, answers, preferred)
+	return p, nil
 }
 
 // compare ranks two copies of a key. Epochs come last, since they repeat after a loss, and a folder that was set aside may
@@ -148,29 +126,26 @@ func compare(a, b Held) int {
 		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), cmp.Compare(b.Store, a.Store))
 }
 
-// judge sorts out claims, which are in key order. One that is outranked for any key has been succeeded for all of them, so
+// judge finds the claims that are outranked. One that is for any key has been succeeded for all of them, so
 // none is kept in part. Nor is one kept that leads nowhere, though it still shows that worse ones are old.
-func judge(claims []Held, answers []Answer, intactFrom region.Timestamp) (kept, outranked []Held, err error) {
-	beaten := make([]bool, len(claims))
-	for i, j := range overlapping(claims) {
-		if claims[i].Store == claims[j].Store {
-			return nil, nil, fmt.Errorf("store %d claims the same keys for regions %d and %d: mend it, or give it up", claims[i].Store, claims[j].ID, claims[i].ID)
+func judge(claims Claims, answers []Answer, intactFrom region.Timestamp) (outranked marks, err error) {
+	sweep(claims, func(a, b *open) {
+		if a.Store == b.Store && err == nil {
+			err = fmt.Errorf("store %d claims the same keys for regions %d and %d: mend it, or give it up", a.Store, b.ID, a.ID)
 		}
-		beaten[j] = beaten[j] || compare(claims[i], claims[j]) > 0
-	}
-	kept = claims[:0]
-	for i, c := range claims {
+		if compare(a.Held, b.Held) > 0 {
+			outranked.add(b.at)
+		}
+	}, func(c *open) {
 		_, awaited := find(answers, c.Taker)
 		own, _ := find(answers, c.Store)
 		// Had it been taken, one of these stores would still have its successor, or its taker would have said so.
 		untaken := c.Recent && (c.Released >= intactFrom || c.Missed)
-		if beaten[i] || c.Doubted || answers[own].Gone || c.Taker != 0 && !awaited && !untaken {
-			outranked = append(outranked, c)
-		} else {
-			kept = append(kept, c)
+		if c.Doubted || answers[own].Gone || c.Taker != 0 && !awaited && !untaken {
+			outranked.add(c.at)
 		}
-	}
-	return kept, outranked, nil
+	})
+	return outranked, err
 }
 
 func find(answers []Answer, store uint64) (at int, found bool) {

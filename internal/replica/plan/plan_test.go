@@ -1,4 +1,4 @@
-package plan
+package plan_test
 
 import (
 	"math/rand/v2"
@@ -57,9 +57,9 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 		for _, a := range answers {
 			for i, c := range a.Claims {
 				if c.Spare {
-					spares = append(spares, Held{&a.Claims[i], a.Store})
+					spares = append(spares, Held{Claim: &a.Claims[i], Store: a.Store})
 				} else {
-					claims = append(claims, Held{&a.Claims[i], a.Store})
+					claims = append(claims, Held{Claim: &a.Claims[i], Store: a.Store})
 				}
 			}
 		}
@@ -93,7 +93,7 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 				for _, rival := range grants[0].Rivals {
 					require.True(t, rival.Range.Overlaps(grants[0].Range), "seed %d, key %d", seed, key)
 				}
-				require.Zero(t, compare(slices.MaxFunc(copies, compare), Held{grants[0].From, grants[0].Store}), "seed %d, key %d", seed, key)
+				require.Zero(t, compare(slices.MaxFunc(copies, compare), Held{Claim: grants[0].From, Store: grants[0].Store}), "seed %d, key %d", seed, key)
 				require.True(t, grants[0].From.Range.Contains([]byte{key}), "seed %d, key %d", seed, key)
 			default:
 				require.Nil(t, grants[0].From)

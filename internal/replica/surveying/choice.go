@@ -2,7 +2,6 @@ package surveying
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -14,29 +13,45 @@ import (
 // choiceBytes ends a description, which must fit in a gRPC trailer. The next refusal goes on from there.
 const choiceBytes = 2 << 10
 
-// describeChoice says among which copies the operator has yet to pick, and how. It is empty if there are none.
-func describeChoice(grants []plan.Grant, preferred []plan.Pick) string {
-	var command strings.Builder
-	command.WriteString("quarry survey --give-up-keys --prefer ")
+// choice gathers the copies among which the operator has yet to pick.
+type choice struct {
+	command, lines strings.Builder
+	// unlisted counts the ranges that found no room.
+	unlisted int
+}
+
+func newChoice(preferred []plan.Pick) *choice {
+	c := new(choice)
+	c.command.WriteString("quarry survey --give-up-keys --prefer ")
 	for _, pick := range preferred {
-		fmt.Fprintf(&command, "%s,", strings.TrimSuffix(fmt.Sprint(pick.Store, ":", pick.Region), ":0"))
+		fmt.Fprintf(&c.command, "%s,", strings.TrimSuffix(fmt.Sprint(pick.Store, ":", pick.Region), ":0"))
 	}
-	var lines strings.Builder
-	contested := slices.DeleteFunc(slices.Clone(grants), func(g plan.Grant) bool { return len(g.Rivals) == 0 })
-	for i, g := range contested {
-		if lines.Len() > choiceBytes {
-			fmt.Fprintf(&lines, "  and %d more ranges\n", len(contested)-i)
-			break
-		}
-		fmt.Fprintf(&lines, "  %.200s\n", keytext.Range(g.Range))
+	return c
+}
+
+func (c *choice) add(g plan.Grant) {
+	switch {
+	case len(g.Rivals) == 0:
+	case c.lines.Len() > choiceBytes:
+		c.unlisted++
+	default:
+		fmt.Fprintf(&c.lines, "  %.200s\n", keytext.Range(g.Range))
 		for _, held := range append([]plan.Held{{Claim: g.From, Store: g.Store}}, g.Rivals...) {
-			fmt.Fprintf(&lines, "    store %d: %s. To start from it: `%s%[1]d:%[4]d`\n", held.Store, describeCopy(held.Claim), command.String(), held.ID)
+			fmt.Fprintf(&c.lines, "    store %d: %s. To start from it: `%s%[1]d:%[4]d`\n", held.Store, describeCopy(held.Claim), c.command.String(), held.ID)
 		}
 	}
-	if len(contested) == 0 {
+}
+
+// describe also says how to pick. It is empty if there is nothing to.
+func (c *choice) describe() string {
+	lines := c.lines.String()
+	if lines == "" {
 		return ""
 	}
-	return "several stores have copies of keys that have no owner, and only you can tell which has the last writes:\n" + lines.String() +
+	if c.unlisted > 0 {
+		lines += fmt.Sprintf("  and %d more ranges\n", c.unlisted)
+	}
+	return "several stores have copies of keys that have no owner, and only you can tell which has the last writes:\n" + lines +
 		"Pick the folder that served last in the true cluster. Higher numbers are later, but a copy that was opened in a trial restore has them without the writes. " +
 		"--prefer takes a list, of which the first that has a key wins. A store's ID alone stands for all its copies. " +
 		"The other copies are then deleted, so back their folders up first"

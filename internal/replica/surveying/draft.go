@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -44,98 +45,162 @@ type draft struct {
 	approved bool
 }
 
-func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map, preferred []plan.Pick) *draft {
-	d := &draft{survey: view.GetSurvey(), roster: view.Roster, gone: view.Gone, preferred: preferred}
-	markSuperseded(answers, regions)
-	markMissed(answers, view.Lost)
-	p, err := plan.Make(answers, view.IntactFrom, preferred...)
+// makeDraft takes a list for each store on the roster. It fails only if their claims cannot be read, or ctx ends.
+func (s *Surveyor) makeDraft(ctx context.Context, view state.SurveyView, lists []*list, preferred []plan.Pick) (*draft, error) {
+	var answers []plan.Answer
+	sorted := s.spool.newSorter(ctx)
+	defer sorted.close()
+	for i, member := range view.Roster {
+		l := lists[i]
+		_, gone := slices.BinarySearch(view.Gone, member.ID)
+		answers = append(answers, plan.Answer{Store: member.ID, KeepsClaims: member.KeepsClaims, Draining: member.Draining || member.Cordoned, Gone: gone, Plan: l.plan, Listed: l.file.claims})
+		sorted.add(l.file, member.ID, func(c *plan.Claim) {
+			l.date(c)
+			// It never reached a taker that has been given up.
+			c.Missed = view.Lost[c.Taker].Lacks(c.Released)
+		})
+	}
+	claims := sorted.finish()
+	if slices.ContainsFunc(lists, func(l *list) bool { return l.leaderless }) {
+		claims = markSuperseded(claims, s.state.Map)
+	}
+	d := newDraft(view, answers, claims, s.state.Map, preferred)
+	// A plan that was made from some of the claims could take keys from their owners.
+	return d, sorted.err
+}
+
+func newDraft(view state.SurveyView, answers []plan.Answer, claims plan.Claims, regions *regionmap.Map, preferred []plan.Pick) *draft {
+	d := &draft{survey: view.GetSurvey(), roster: view.Roster, gone: view.Gone, preferred: preferred, summary: &quarryv1.PlanSummary{Id: rand.Uint64(), HeedsPreferred: true}}
+	p, err := plan.Make(answers, claims, view.IntactFrom, preferred...)
 	if err == nil {
-		d.summary = summarize(p)
-		d.summary.Choice = describeChoice(p.Grants, preferred)
+		// Elsewhere the map follows the owners, and may be ahead of their answers.
+		checksRoutes := view.Closed && view.HasClaims
+		if d.addKept(p, regions, checksRoutes); checksRoutes {
+			d.oldFolder = exposeOldFolder(p, view.Gone)
+		}
+		d.addStuck(p)
 		err = d.encode(p, regions)
 	}
 	if err != nil {
 		return &draft{roster: view.Roster, gone: view.Gone, obstacle: err.Error()}
 	}
-	// Elsewhere the map follows the owners, and may be ahead of their answers.
-	if view.Closed && view.HasClaims {
-		d.oldFolder = exposeOldFolder(p, view.Gone)
-		for _, kept := range p.Kept {
-			// One that is leaving may turn out to have no owner, and a route would hide that.
-			if kept.Taker != 0 || refuses(regions, kept) {
-				d.resets = appendRange(d.resets, kept.Range)
-			}
-		}
-	}
 	return d
 }
 
-func summarize(p *plan.Plan) *quarryv1.PlanSummary {
-	summary := &quarryv1.PlanSummary{Id: rand.Uint64(), Kept: uint64(len(p.Kept)), Outranked: uint64(len(p.Outranked)), Lost: uint64(len(p.Grants)), HeedsPreferred: true}
-	size := 0
-	for _, g := range p.Grants[:min(len(p.Grants), mostLost)] {
-		if size += len(g.Range.Start) + len(g.Range.End); size <= mostLostBytes {
-			summary.FirstLost = append(summary.FirstLost, &quarryv1.LostKeys{Range: wire.RangeToProto(g.Range), Store: g.Store, FromSpare: g.From != nil, Contested: len(g.Rivals) > 0})
+func (d *draft) addKept(p *plan.Plan, regions *regionmap.Map, checksRoutes bool) {
+	for kept := range p.Kept {
+		// One that is leaving may turn out to have no owner, and a route would hide that.
+		if d.summary.Kept++; checksRoutes && (kept.Taker != 0 || refuses(regions, kept)) {
+			d.resets = appendRange(d.resets, kept.Range)
 		}
 	}
-	summary.Stuck, size = uint64(len(p.Stuck)), 0
-	for _, s := range p.Stuck[:min(len(p.Stuck), mostLost)] {
-		if size += len(s.Range.Start) + len(s.Range.End); size <= mostLostBytes {
-			summary.FirstStuck = append(summary.FirstStuck, &quarryv1.StuckKeys{Range: wire.RangeToProto(s.Range), Store: s.Store})
-		}
-	}
-	return summary
 }
 
-// appendRange joins keys to the last range, if they follow it.
+// listing counts ranges, of which a summary lists the first.
+type listing struct{ count, bytes int }
+
+func (l *listing) takes(keys region.Range) bool {
+	l.count, l.bytes = l.count+1, l.bytes+len(keys.Start)+len(keys.End)
+	return l.count <= mostLost && l.bytes <= mostLostBytes
+}
+
+func (d *draft) addStuck(p *plan.Plan) {
+	var listed listing
+	for s := range p.Stuck {
+		if d.summary.Stuck++; listed.takes(s.Range) {
+			d.summary.FirstStuck = append(d.summary.FirstStuck, &quarryv1.StuckKeys{Range: wire.RangeToProto(s.Range), Store: s.Store})
+		}
+	}
+}
+
+// appendRange adds a copy of keys, which it joins to the last range if they follow it.
 func appendRange(ranges []region.Range, keys region.Range) []region.Range {
 	if last := len(ranges) - 1; last >= 0 && bytes.Equal(ranges[last].End, keys.Start) {
-		ranges[last].End = keys.End
+		ranges[last].End = bytes.Clone(keys.End)
 		return ranges
 	}
-	return append(ranges, keys)
+	return append(ranges, keys.Clone())
 }
 
-// encode cuts each store's part of a plan into pages, and packs those into pieces.
+// encode cuts each store's part of a plan into pages, packs those into pieces, and completes the summary.
 func (d *draft) encode(p *plan.Plan, regions *regionmap.Map) error {
-	outranked, granted := map[uint64][]region.Range{}, map[uint64][]int{}
-	for _, h := range p.Outranked {
-		outranked[h.Store] = appendRange(outranked[h.Store], h.Range)
-	}
-	for i, g := range p.Grants {
-		granted[g.Store] = append(granted[g.Store], i)
-	}
 	d.pieces = [][]byte{surveys.NewPiece(d.survey, d.summary.GetId(), 0)}
-	summary, err := proto.Marshal(d.summary)
-	if err != nil {
+	pages := &pager{draft: d, open: map[uint64][]byte{}}
+	if err := d.encodeOutranked(p, pages); err != nil {
 		return err
 	}
-	d.addPage(surveys.SummaryPart, summary)
-	total := 0
+	if err := d.encodeGrants(p, regions, pages); err != nil {
+		return err
+	}
 	for _, member := range d.roster {
-		var entries []*quarryv1.PlanPage
-		for _, keys := range outranked[member.ID] {
-			entries = append(entries, &quarryv1.PlanPage{Outranked: []*quarryv1.KeyRange{wire.RangeToProto(keys)}})
-		}
-		for _, i := range granted[member.ID] {
-			entries = append(entries, &quarryv1.PlanPage{Grants: []*quarryv1.Grant{newGrant(i, p.Grants[i], regions)}})
-		}
-		var page []byte
-		for i, entry := range entries {
-			// Messages that are written one after another read as one.
-			if page, err = (proto.MarshalOptions{}).MarshalAppend(page, entry); err != nil {
+		pages.end(member.ID)
+	}
+	summary, err := proto.Marshal(d.summary)
+	d.addPage(surveys.SummaryPart, summary)
+	return err
+}
+
+func (d *draft) encodeOutranked(p *plan.Plan, pages *pager) error {
+	// last has each store's range that its next may lengthen.
+	last := map[uint64][]region.Range{}
+	add := func(store uint64) error {
+		return pages.add(store, &quarryv1.PlanPage{Outranked: []*quarryv1.KeyRange{wire.RangeToProto(last[store][0])}})
+	}
+	for h := range p.Outranked {
+		d.summary.Outranked++
+		if last[h.Store] = appendRange(last[h.Store], h.Range); len(last[h.Store]) > 1 {
+			if err := add(h.Store); err != nil {
 				return err
 			}
-			if len(page) >= pieceBytes || i == len(entries)-1 {
-				d.addPage(member.ID, page)
-				total, page = total+len(page), page[:0]
-			}
+			last[h.Store] = slices.Delete(last[h.Store], 0, 1)
 		}
-		if total > maxPlanBytes {
-			return fmt.Errorf("the plan would take over %d MiB: start the stores on their newest folders, or give up those that have none", maxPlanBytes>>20)
+	}
+	for store := range last {
+		if err := add(store); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (d *draft) encodeGrants(p *plan.Plan, regions *regionmap.Map, pages *pager) error {
+	listed, contested := listing{}, newChoice(d.preferred)
+	for g := range p.Grants {
+		if err := pages.add(g.Store, &quarryv1.PlanPage{Grants: []*quarryv1.Grant{newGrant(int(d.summary.GetLost()), g, regions)}}); err != nil {
+			return err
+		}
+		if d.summary.Lost++; listed.takes(g.Range) {
+			d.summary.FirstLost = append(d.summary.FirstLost, &quarryv1.LostKeys{Range: wire.RangeToProto(g.Range), Store: g.Store, FromSpare: g.From != nil, Contested: len(g.Rivals) > 0})
+		}
+		contested.add(g)
+	}
+	d.summary.Choice = contested.describe()
+	return nil
+}
+
+// pager has each store's page that has yet to be filled.
+type pager struct {
+	draft *draft
+	open  map[uint64][]byte
+	total int
+}
+
+func (p *pager) add(store uint64, entry *quarryv1.PlanPage) (err error) {
+	if p.total += proto.Size(entry); p.total > maxPlanBytes {
+		return fmt.Errorf("the plan would take over %d MiB: start the stores on their newest folders, or give up those that have none", maxPlanBytes>>20)
+	}
+	// Messages that are written one after another read as one.
+	if p.open[store], err = (proto.MarshalOptions{}).MarshalAppend(p.open[store], entry); len(p.open[store]) >= pieceBytes {
+		p.end(store)
+	}
+	return err
+}
+
+func (p *pager) end(store uint64) {
+	if page := p.open[store]; len(page) > 0 {
+		p.draft.addPage(store, page)
+		delete(p.open, store)
+	}
 }
 
 func (d *draft) addPage(store uint64, page []byte) {
@@ -146,7 +211,7 @@ func (d *draft) addPage(store uint64, page []byte) {
 	*last = surveys.AppendPage(*last, store, page)
 }
 
-// commit resets the routes first. They are only hints while the cluster is closed, so that is harmless if the rest fails.
+// commit may be called once. It resets the routes first. They are only hints while the cluster is closed, so that is harmless if the rest fails.
 func (d *draft) commit(ctx context.Context, log Log) error {
 	var resets errgroup.Group
 	resets.SetLimit(resetsAtOnce)
@@ -156,7 +221,9 @@ func (d *draft) commit(ctx context.Context, log Log) error {
 	if err := resets.Wait(); err != nil {
 		return err
 	}
-	for _, piece := range d.pieces {
+	for i, piece := range d.pieces {
+		// The state keeps its own copy.
+		d.pieces[i] = nil
 		if _, err := log.Write(ctx, state.AddPlanPiece, piece); err != nil {
 			return err
 		}

@@ -124,7 +124,7 @@ func (c *cluster) report(r region.Region) bool {
 // begin returns a new leader, in a survey.
 func (c *cluster) begin() *Surveyor {
 	c.do(state.BeginSurvey, new(quarryv1.BeginSurveyRequest))
-	return New(c.Machine, c)
+	return New(c.Machine, c, c.TempDir())
 }
 
 func (c *cluster) page(store uint64, page *quarryv1.AnswerPage) *quarryv1.AnswerSurveyRequest {

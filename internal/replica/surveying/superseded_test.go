@@ -7,19 +7,19 @@ import (
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/plan"
+	"quarry.example/quarry/server/internal/replica/plan/plantest"
 )
 
 // leaderlessCopy is a store's answer with region 1 over all keys.
-func leaderlessCopy(store, confVer uint64, peers ...uint64) plan.Answer {
-	claim := plan.Claim{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: confVer}}
-	return plan.Answer{Store: store, Claims: []plan.Claim{claim}, Leaderless: map[uint64][]uint64{1: peers}}
+func leaderlessCopy(store, confVer uint64, peers ...uint64) plantest.Answer {
+	claim := plan.Claim{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: confVer}, Doubted: true}
+	return plantest.Answer{Store: store, Claims: []plan.Claim{claim}, Leaderless: map[uint64][]uint64{1: peers}}
 }
 
-func (c *cluster) superseded(answers ...plan.Answer) (stores []uint64) {
-	markSuperseded(answers, c.Map)
-	for _, a := range answers {
-		if a.Claims[0].Superseded {
-			stores = append(stores, a.Store)
+func (c *cluster) superseded(answers ...plantest.Answer) (stores []uint64) {
+	for h := range markSuperseded(plantest.Claims(answers), c.Map) {
+		if h.Superseded {
+			stores = append(stores, h.Store)
 		}
 	}
 	return stores

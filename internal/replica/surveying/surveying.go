@@ -1,4 +1,4 @@
-// Package surveying is the leader's part in a survey. It holds the stores' answers in memory, makes the plan once it has
+// Package surveying is the leader's part in a survey. It holds the stores' answers on its disk, makes the plan once it has
 // them all, and logs that when the operator says so. A new leader has no answers, so the stores give them again.
 //
 // Nothing here need be up to date, or even on the leader: the command that commits a plan checks what it was made from.
@@ -40,23 +40,33 @@ type Surveyor struct {
 	mu     sync.Mutex
 	survey uint64
 	lists  map[uint64]*list
-	// bytes is the memory of all lists.
+	// bytes is what all lists count as, and spool has their claims.
 	bytes int
-	draft *draft
+	spool *spool
+	// trouble says what went wrong when that was last used.
+	trouble string
+	draft   *draft
 	// preferred are the copies that the operator has last picked.
 	preferred []plan.Pick
 }
 
-// New returns a Surveyor that has no answers.
-func New(machine *state.Machine, log Log) *Surveyor {
-	return &Surveyor{state: machine, log: log, changed: wake.NewSignal(), lists: map[uint64]*list{}}
+// New returns a Surveyor that has no answers. It keeps them in a folder of its own in dir, and deletes any that were left there.
+func New(machine *state.Machine, log Log, dir string) *Surveyor {
+	return &Surveyor{state: machine, log: log, changed: wake.NewSignal(), lists: map[uint64]*list{}, spool: newSpool(dir)}
 }
 
 // enter drops what belongs to any other survey. The caller holds mu.
 func (s *Surveyor) enter(survey uint64) {
 	if survey != s.survey {
-		s.survey, s.lists, s.bytes, s.draft, s.preferred = survey, map[uint64]*list{}, 0, nil, nil
+		s.dropAnswers()
+		s.survey, s.trouble, s.preferred = survey, "", nil
 	}
+}
+
+// dropAnswers has the stores give them again. The caller holds mu.
+func (s *Surveyor) dropAnswers() {
+	s.lists, s.bytes, s.draft = map[uint64]*list{}, 0, nil
+	s.spool.clear()
 }
 
 // view reads the state, and drops the draft if that no longer fits. The caller holds mu.
@@ -89,7 +99,7 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 		status.LastPlan = new(quarryv1.PlanSummary)
 		_ = proto.Unmarshal(view.Summary, status.GetLastPlan())
 	}
-	status.Refused = s.state.RefusedStores()
+	status.Refused, status.Obstacle = s.state.RefusedStores(), s.trouble
 	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l != nil && l.refused != nil {
@@ -146,6 +156,9 @@ func (s *Surveyor) Run(ctx context.Context) {
 	for s.changed.Wait(ctx, time.Second) {
 		s.Step(ctx)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.enter(0)
 }
 
 // Step does what is due.
@@ -155,35 +168,41 @@ func (s *Surveyor) Step(ctx context.Context) {
 	if !s.log.Leads() {
 		s.enter(0)
 	}
-	answers, d, preferred := s.answers(view), s.draft, s.preferred
+	lists, d, preferred := s.answers(view), s.draft, s.preferred
 	approved := d != nil && d.approved
 	s.mu.Unlock()
+	var err error
 	switch {
 	case approved:
 		// Whatever the outcome, this plan is done with. If the survey goes on, the operator is shown the next.
 		_ = d.commit(ctx, s.log)
 		d = nil
-	case d == nil && answers != nil:
-		d = newDraft(view, answers, s.state.Map, preferred)
+	case d == nil && lists != nil:
+		d, err = s.makeDraft(ctx, view, lists, preferred)
 	default:
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.survey == view.GetSurvey() {
+	switch {
+	case s.survey != view.GetSurvey():
+	case err == nil:
 		s.draft = d
+	case slices.Equal(lists, s.answers(view)):
+		// Otherwise a store's new process has only replaced its file.
+		s.dropAnswers()
+		s.trouble = diskError{err}.Error()
 	}
 }
 
-// answers is nil unless every store has given one. The caller holds mu.
-func (s *Surveyor) answers(view state.SurveyView) (answers []plan.Answer) {
+// answers returns the list of each store on the roster, or nil unless every one has given it. The caller holds mu.
+func (s *Surveyor) answers(view state.SurveyView) (lists []*list) {
 	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l == nil || !l.complete {
 			return nil
 		}
-		_, gone := slices.BinarySearch(view.Gone, member.ID)
-		answers = append(answers, plan.Answer{Store: member.ID, KeepsClaims: member.KeepsClaims, Draining: member.Draining || member.Cordoned, Gone: gone, Plan: l.plan, Claims: l.claims, Leaderless: l.leaderless, Swapping: l.swapping})
+		lists = append(lists, l)
 	}
-	return answers
+	return lists
 }

@@ -207,7 +207,7 @@ func TestOnlyAWholePlanIsCommitted(t *testing.T) {
 		c.begin()
 		for i := range logs {
 			logs[i] = &recorder{cluster: c}
-			s := New(c.Machine, logs[i])
+			s := New(c.Machine, logs[i], t.TempDir())
 			c.answer(s, stripes(18+2*i, 10_000, 1, 9))
 			require.NoError(t, s.draft.commit(t.Context(), logs[i]))
 			require.Len(t, logs[i].kinds, commands)

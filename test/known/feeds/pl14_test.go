@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/plan"
+	"quarry.example/quarry/server/internal/replica/plan/plantest"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
@@ -27,7 +28,7 @@ func loseTheTaker(t *testing.T, later region.Timestamp) {
 		taken.Add(released + 1 + i)
 	}
 	leaving := plan.Claim{ID: 1, Taker: 2, Released: released, Recent: true, Missed: taken.Lacks(released)}
-	p, err := plan.Make([]plan.Answer{{Store: 1, KeepsClaims: true, Claims: []plan.Claim{leaving}}}, taken.End())
+	p, err := plantest.Make([]plantest.Answer{{Store: 1, KeepsClaims: true, Claims: []plan.Claim{leaving}}}, taken.End())
 	require.NoError(t, err)
 	require.Empty(t, p.Grants, "the keys are made anew, so their feeds expire")
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"quarry.example/quarry/server/internal/replica/plan"
+	"quarry.example/quarry/server/internal/replica/plan/plantest"
 )
 
 // replicated is one key on three stores that keep no claims, and one survey. Each set has stores.
@@ -36,7 +37,7 @@ func TestKeysAreMadeAnewOnlyIfNoCopyIsLeft(t *testing.T) {
 
 func replicatedSteps(w *steps[replicated], without rule) {
 	s := w.from
-	var answers []plan.Answer
+	var answers []plantest.Answer
 	for i := range maxStores {
 		me := only(i)
 		if !s.roster.has(i) {
@@ -62,14 +63,14 @@ func replicatedSteps(w *steps[replicated], without rule) {
 				n.sent &^= me
 			}
 		}
-		if a := (plan.Answer{Store: uint64(i + 1)}); s.answered.has(i) {
+		if a := (plantest.Answer{Store: uint64(i + 1)}); s.answered.has(i) {
 			if s.listed.has(i) {
 				a.Claims = []plan.Claim{{}}
 			}
 			answers = append(answers, a)
 		}
 	}
-	if p, err := plan.Make(answers, anyRelease); err == nil && !s.planned && (s.answered == s.roster || without == wholeRoster) {
+	if p, err := plantest.Make(answers, anyRelease); err == nil && !s.planned && (s.answered == s.roster || without == wholeRoster) {
 		n := w.step(operator, "the plan is committed")
 		n.planned, n.owing, n.anew = true, s.roster, len(p.Grants) > 0
 	}

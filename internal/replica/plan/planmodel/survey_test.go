@@ -3,6 +3,7 @@ package planmodel
 import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/plan"
+	"quarry.example/quarry/server/internal/replica/plan/plantest"
 )
 
 // This file has a survey: the leader's part, and then a store's.
@@ -33,7 +34,7 @@ func (w world) surveySteps(c int) {
 }
 
 // pick has the operator prefer stores with complete copies, but only those among which a plan refuses to choose.
-func (w world) pick(c int, p *plan.Plan) *plan.Plan {
+func (w world) pick(c int, p *plantest.Plan) *plantest.Plan {
 	var preferred []plan.Pick
 	for _, g := range p.Grants {
 		if len(g.Rivals) == 0 || w.picksByRank || w.without == operatorPicks {
@@ -85,18 +86,18 @@ func (c *cluster) endSurvey() {
 var keyRanges = [...]region.Range{{End: []byte{1}}, {Start: []byte{1}}, {}}
 
 // makePlan gives package plan the answers that the leader has. There a store's ID is one more than here.
-func (w world) makePlan(c int, preferred ...plan.Pick) (*plan.Plan, error) {
+func (w world) makePlan(c int, preferred ...plan.Pick) (*plantest.Plan, error) {
 	cl := &w.from.clusters[c]
 	if cl.answered == 0 {
 		return nil, nil
 	}
-	var answers []plan.Answer
+	var answers []plantest.Answer
 	for i := range w.stores {
 		if !cl.answered.has(i) {
 			continue
 		}
 		a := &cl.records[i].answer
-		given := plan.Answer{Store: uint64(i + 1), KeepsClaims: true, Plan: plan.Name{Cluster: uint64(a.plan.cluster), Generation: uint64(a.plan.generation)}}
+		given := plantest.Answer{Store: uint64(i + 1), KeepsClaims: true, Plan: plan.Name{Cluster: uint64(a.plan.cluster), Generation: uint64(a.plan.generation)}}
 		for j := range w.stores {
 			if !a.plan.omits.has(j) || w.without == rivalsRefused {
 				given.Plan.Roster = append(given.Plan.Roster, uint64(j+1))
@@ -116,7 +117,7 @@ func (w world) makePlan(c int, preferred ...plan.Pick) (*plan.Plan, error) {
 	if w.without == untakenReturns {
 		intactFrom = anyRelease
 	}
-	return plan.Make(answers, intactFrom, preferred...)
+	return plantest.Make(answers, intactFrom, preferred...)
 }
 
 func (w world) listed(a *answer, k int) plan.Claim {
@@ -156,7 +157,7 @@ func (w world) keysIn(keys region.Range) (in set) {
 }
 
 // commit has the operator consent to whatever the plan would lose, and holds that against what was given up.
-func (w world) commit(c int, p *plan.Plan) {
+func (w world) commit(c int, p *plantest.Plan) {
 	n := w.step(operator, "cluster %d commits its plan", c)
 	cl := &n.clusters[c]
 	wasClosed := cl.closed
