@@ -430,6 +430,8 @@ type StatusResponse struct {
 	Members []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	// Addresses of the gateways that can carry requests to this replica now.
 	Gateways []string `protobuf:"bytes,29,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Addresses of a few feed servers. The Go client asks those and the gateways where the replicas are, if it loses them all.
+	Guides []string `protobuf:"bytes,31,rep,name=guides,proto3" json:"guides,omitempty"`
 	// Only in the Go client's framed form of this call: a digest of the answer, to wait for a change of.
 	Topology uint64 `protobuf:"fixed64,51,opt,name=topology,proto3" json:"topology,omitempty"`
 	Commit   uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -606,6 +608,13 @@ func (x *StatusResponse) GetMembers() []*Member {
 func (x *StatusResponse) GetGateways() []string {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetGuides() []string {
+	if x != nil {
+		return x.Guides
 	}
 	return nil
 }
@@ -2049,7 +2058,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xaa\r\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xc2\r\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1c\n" +
@@ -2065,7 +2074,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x06behind\x18\x1c \x01(\bR\x06behind\x12\x14\n" +
 	"\x05stuck\x18\x1e \x01(\bR\x05stuck\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +
-	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x1a\n" +
+	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x16\n" +
+	"\x06guides\x18\x1f \x03(\tR\x06guides\x12\x1a\n" +
 	"\btopology\x183 \x01(\x06R\btopology\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +
 	"\aapplied\x18\n" +
