@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/rpc"
@@ -20,13 +22,12 @@ const coordinatorWait = 10 * time.Minute
 // Serve dials the coordinator and serves it service's methods until it hangs up. If ctx ends
 // first, with a cause of its own, Serve returns that.
 func Serve(ctx context.Context, coordinator string, tlsConfig *tls.Config, service any) error {
-	conn, err := backoff.Retry(ctx, func() (net.Conn, error) { return dial.Framed(ctx, coordinator, tlsConfig, security.Admin, Protocol) },
+	watched, err := backoff.Retry(ctx, func() (*watchedConn, error) { return join(ctx, coordinator, tlsConfig) },
 		backoff.WithBackOff(backoff.NewConstantBackOff(200*time.Millisecond)), backoff.WithMaxElapsedTime(coordinatorWait))
 	if err != nil {
 		return fmt.Errorf("reaching the coordinator at %s: %w", coordinator, err)
 	}
-	defer conn.Close()
-	watched := &watchedConn{Conn: conn, hungUp: make(chan struct{})}
+	defer watched.Close()
 	if err := ServeConn(watched, service); err != nil {
 		return err
 	}
@@ -38,6 +39,20 @@ func Serve(ctx context.Context, coordinator string, tlsConfig *tls.Config, servi
 		}
 	}
 	return nil
+}
+
+// join waits for the coordinator's first question. One that has yet to learn which certificates are revoked hangs up instead.
+func join(ctx context.Context, coordinator string, tlsConfig *tls.Config) (*watchedConn, error) {
+	conn, err := dial.Framed(ctx, coordinator, tlsConfig, security.Admin, Protocol)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	questions := bufio.NewReader(conn)
+	if _, err := questions.Peek(1); err != nil {
+		return nil, errors.Join(fmt.Errorf("it hung up, as it does on a certificate that may not read the map: %w", err), conn.Close())
+	}
+	return &watchedConn{Conn: conn, questions: questions, hungUp: make(chan struct{})}, nil
 }
 
 // ServeConn serves service's methods on conn, in the background.
@@ -54,12 +69,13 @@ func ServeConn(conn net.Conn, service any) error {
 // call has returned.
 type watchedConn struct {
 	net.Conn
-	hungUp chan struct{}
-	told   bool
+	questions *bufio.Reader
+	hungUp    chan struct{}
+	told      bool
 }
 
 func (c *watchedConn) Read(buffer []byte) (int, error) {
-	n, err := c.Conn.Read(buffer)
+	n, err := c.questions.Read(buffer)
 	if err != nil && !c.told {
 		c.told = true
 		close(c.hungUp)
