@@ -126,9 +126,6 @@ func (c Config) kafka(rest string, secure bool) (Destination, error) {
 		return nil, errURL
 	}
 	options := []kgo.Opt{kgo.SeedBrokers(strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' || r == ' ' })...)}
-	if secure {
-		options = append(options, kgo.DialTLSConfig(cmp.Or(c.TLS, &tls.Config{MinVersion: tls.VersionTLS12})))
-	}
 	if c.User != "" {
 		mechanism, known := map[string]sasl.Mechanism{
 			"plain":         plain.Auth{User: c.User, Pass: c.Password}.AsMechanism(),
@@ -140,5 +137,9 @@ func (c Config) kafka(rest string, secure bool) (Destination, error) {
 		}
 		options = append(options, kgo.SASL(mechanism))
 	}
-	return &kafka{topic: topic{options: options, name: name, subscription: []byte(c.Subscription), logger: c.Logger, givenSpread: c.Partitions}, maxBytes: c.MaxBytes}, nil
+	to := topic{options: options, name: name, subscription: []byte(c.Subscription), logger: c.Logger, givenSpread: c.Partitions}
+	if secure {
+		to.secure = cmp.Or(c.TLS, &tls.Config{MinVersion: tls.VersionTLS12})
+	}
+	return &kafka{topic: to, maxBytes: c.MaxBytes}, nil
 }

@@ -18,8 +18,10 @@ import (
 type holding struct {
 	// Through is its last marker, or a later timestamp up to which it has noted that it has every change.
 	Through region.Timestamp
-	// Records is how many a topic has ever had in the first Spread partitions, which are those with keys.
-	Records, Spread uint64
+	// Trails are those of the parts that share a topic, by index.
+	Trails []trail
+	// Gutted says that a topic has been seen to lack one. A bookmark keeps that, since compaction may remove what showed it.
+	Gutted bool
 }
 
 // untold is a holding's Through where retention has removed the markers.
@@ -35,35 +37,73 @@ type readable interface {
 	holds(ctx context.Context, wanted holding) (holding, error)
 }
 
+// bookmarkHead is followed by the part's trail, if it has one.
+type bookmarkHead struct {
+	Through region.Timestamp
+	Gutted  bool
+}
+
+// bookmark is for the holding of one part.
 func (h holding) bookmark() []byte {
-	encoded, _ := binary.Append(nil, binary.BigEndian, h) // It has only numbers.
+	encoded, _ := binary.Append(nil, binary.BigEndian, bookmarkHead{h.Through, h.Gutted}) // It has only numbers.
+	encoded, _ = binary.Append(encoded, binary.BigEndian, h.trail())
 	return encoded
 }
 
-func holdingOf(bookmark []byte) (h holding) {
-	_, _ = binary.Decode(bookmark, binary.BigEndian, &h) // Without one, nothing is known.
-	return h
+func holdingOf(bookmark []byte) holding {
+	var head bookmarkHead
+	length, _ := binary.Decode(bookmark, binary.BigEndian, &head) // Without one, nothing is known.
+	own := make(trail, len(bookmark[length:])/binary.Size(witness{}))
+	_, _ = binary.Decode(bookmark[length:], binary.BigEndian, own)
+	return holding{Through: head.Through, Gutted: head.Gutted, Trails: []trail{own}}
+}
+
+// trail returns the first that is not empty, or nil.
+func (h holding) trail() trail {
+	if at := slices.IndexFunc(h.Trails, func(t trail) bool { return len(t) > 0 }); at >= 0 {
+		return h.Trails[at]
+	}
+	return nil
 }
 
 func (h holding) lacks(wanted holding) bool {
-	return h.Through < wanted.Through || h.Records < wanted.Records
+	return h.Through < wanted.Through || h.Gutted || wanted.Gutted
 }
 
+// join has h's trails first.
 func (h holding) join(other holding) holding {
-	return holding{max(h.Through, other.Through), max(h.Records, other.Records), max(h.Spread, other.Spread)}
+	return holding{max(h.Through, other.Through), slices.Concat(h.Trails, other.Trails), h.Gutted || other.Gutted}
 }
 
-// holdings returns what each part's destination held at its checkpoint, or one for all if they are not read apart.
-// A subscription without parts counts as one.
-func holdings(saved client.NamedSubscription, apart bool) []holding {
-	all := []holding{holdingOf(saved.Bookmark)}
+// or is what one part's destination has held, by two accounts of which h is the later.
+func (h holding) or(earlier holding) holding {
+	h = h.join(earlier)
+	h.Trails = []trail{h.trail()}
+	return h
+}
+
+// ofParts returns what each part's destination held at its checkpoint. A subscription without parts counts as one.
+func ofParts(saved client.NamedSubscription) []holding {
+	if len(saved.Parts) == 0 {
+		return []holding{holdingOf(saved.Bookmark)}
+	}
+	all := make([]holding, len(saved.Parts))
 	for i, part := range saved.Parts {
-		if apart && i > 0 {
-			all = append(all, holding{})
-		}
-		all[len(all)-1] = all[len(all)-1].join(holdingOf(part.Bookmark))
+		all[i] = holdingOf(part.Bookmark)
 	}
 	return all
+}
+
+// together returns one holding for all the parts, unless they are read apart.
+func together(parts []holding, apart bool) []holding {
+	if apart {
+		return parts
+	}
+	var all holding
+	for _, part := range parts {
+		all = all.join(part)
+	}
+	return []holding{all}
 }
 
 // checkHoldings refuses the subscription's destination if any part of it holds less than it did.
@@ -72,7 +112,7 @@ func (s *Sink) checkHoldings(ctx context.Context, saved client.NamedSubscription
 		return nil
 	}
 	_, apart := s.To.ForPart(0)
-	return s.compare(ctx, saved, holdings(saved, apart))
+	return s.compare(ctx, saved, together(ofParts(saved), apart))
 }
 
 func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, wanted []holding) error {
@@ -102,10 +142,6 @@ func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, want
 		}
 		lowest = min(lowest, found.Through)
 	}
-	// The part that writes a topic's markers may have passed the gap before another part found it.
-	if len(saved.Parts) > 1 && wanted[0].Records == math.MaxUint64 {
-		lowest = 0
-	}
 	return fmt.Errorf("%s has lost changes that it had acknowledged, or is an older copy, so later markers would pass a gap: "+
 		"if a newer copy exists, give that as --to. Otherwise %s", s.To, fillGap(lowest))
 }
@@ -134,15 +170,22 @@ func (s *run) checkContinues(ctx context.Context, checkpoint region.Timestamp) e
 	if !can {
 		return nil
 	}
-	wanted, own := holdings(s.listed, s.apart), 0
+	parts := ofParts(s.listed)
+	s.held = s.held.or(parts[s.part])
+	parts[s.part] = s.held
+	wanted, own := together(parts, s.apart), 0
 	if s.apart {
 		own = s.part
 	}
-	s.held = s.held.join(wanted[own])
-	wanted[own] = s.held
-	found, err := to.holds(ctx, s.held)
-	if err != nil || !found.lacks(s.held) {
+	found, err := to.holds(ctx, wanted[own])
+	if err != nil {
 		return err
+	}
+	if topic, is := to.(*kafka); is {
+		topic.resume(s.held.trail())
+	}
+	if !found.lacks(wanted[own]) {
+		return nil
 	}
 	if err := s.compare(ctx, s.listed, wanted); err != nil {
 		return err
@@ -153,10 +196,22 @@ func (s *run) checkContinues(ctx context.Context, checkpoint region.Timestamp) e
 // saveHolding saves a checkpoint for which the destination has been synced, together with how far that goes.
 func (s *run) saveHolding(ctx context.Context, saved client.NamedSubscription) error {
 	if to, can := s.to.(readable); can {
-		s.held = s.held.join(to.left())
+		s.held = to.left().or(s.held)
 	}
 	saved.Bookmark = s.held.bookmark()
 	return s.save(ctx, saved)
+}
+
+// mark has a topic's marker rely on what the other parts have saved.
+func (s *run) mark(ctx context.Context) error {
+	if topic, is := s.to.(*kafka); is {
+		all := together(ofParts(s.listed), false)[0]
+		if all.Gutted {
+			return errLost
+		}
+		topic.others = all.Trails[1:]
+	}
+	return s.to.Mark(ctx, s.marked)
 }
 
 func hasBookmark(saved client.NamedSubscription) bool {

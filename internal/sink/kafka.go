@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -43,13 +40,13 @@ type kafka struct {
 	producer *producer
 	portion  portion
 	patience time.Duration
-	// ends has the highest offset at which each partition has been seen to end.
-	ends map[int32]int64
-	// synced is ends as it was at the last Sync, and marked the run's last marker.
-	synced    map[int32]int64
-	marked    region.Timestamp
-	witnesses *witnesses
-	// gutted says that the topic has lost records from before the last Sync.
+	// written is the part's trail, and synced what that was at the last Sync. Both are nil until it has connected.
+	written, synced trail
+	// others are the trails that the other parts have saved with their checkpoints, by index.
+	others []trail
+	// marked is the run's last marker.
+	marked region.Timestamp
+	// gutted says that the topic has lost records for which a part had been synced.
 	gutted bool
 	// ousted says that another producer has fenced the last.
 	ousted bool
@@ -84,52 +81,24 @@ func (k *kafka) Check(ctx context.Context, source Source) error {
 }
 
 func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error) error {
-	k.owns, k.patience, k.ends, k.synced = owns, usualPatience, map[int32]int64{}, nil
-	if k.witnesses == nil {
-		k.witnesses = &witnesses{synced: map[int32]witness{}}
-		k.options = append(slices.Clip(k.options), kgo.WithHooks(k.witnesses))
-	}
+	k.owns, k.patience, k.written = owns, usualPatience, k.synced
 	if k.gutted {
-		clear(k.witnesses.synced) // The bookmark now refuses the topic, and says what to do.
+		k.written = nil // The bookmark now refuses the topic, and says what to do.
 	}
-	k.witnesses.last = maps.Clone(k.witnesses.synced)
 	k.portion = portion{bytes: min(firstPortion, k.maxBytes), most: k.maxBytes, budget: usualPatience / 2}
 	return retry(ctx, k.logger, "Kafka", func() error { return k.connect(ctx) })
 }
 
-// left is more than any topic holds once this one has been seen to lose records, since later ones would make up their number.
 func (k *kafka) left() holding {
-	left := k.holding(k.marked, k.synced)
-	if k.gutted {
-		left.Records = math.MaxUint64
-	}
-	return left
+	return holding{Through: k.marked, Gutted: k.gutted, Trails: []trail{k.synced}}
 }
 
-// checkEnds is errLost if a partition ends earlier than the run has seen it to. Otherwise it notes where they end.
-func (k *kafka) checkEnds(ctx context.Context) error {
-	keyed, err := k.describeKeyed(ctx, k.producer.client)
-	if err != nil {
-		return err
+// resume has an open run go on from the trail of the part's last.
+func (k *kafka) resume(last trail) {
+	if len(last) > 0 {
+		k.written, k.synced = last, last
+		k.producer.proof.Store(nil)
 	}
-	ends, err := k.offsets(ctx, k.producer.client, latest, keyed)
-	if err == nil {
-		err = k.noteLoss(checkOffsets(ends, k.ends))
-	}
-	if err == nil {
-		err = k.checkWitnesses(ctx, keyed)
-	}
-	if err == nil {
-		maps.Copy(k.ends, ends)
-	}
-	return err
-}
-
-func (k *kafka) noteLoss(err error) error {
-	if loss, is := errors.AsType[lossError](err); is {
-		k.gutted = k.gutted || checkOffsets(loss.found, k.synced) != nil
-	}
-	return err
 }
 
 // connect fences every other producer of the part. It asks owns first, so as not to disturb a successor, and again
@@ -147,7 +116,7 @@ func (k *kafka) connect(ctx context.Context) (err error) {
 	if err := k.owns(); err != nil {
 		return backoff.Permanent(err)
 	}
-	if err = k.checkEnds(ctx); err == nil {
+	if err = k.prove(ctx); err == nil {
 		err = backoff.Permanent(k.checkOuster(ctx))
 	}
 	if err != nil {
@@ -171,6 +140,15 @@ func (k *kafka) Write(ctx context.Context, changes []region.Change) error {
 }
 
 func (k *kafka) writePortion(ctx context.Context, changes []region.Change) (int, error) {
+	if err := k.connect(ctx); err != nil {
+		return 0, err
+	}
+	// Without this a new connection would cost a transaction.
+	if last := k.producer.proof.Load(); last == nil || last.dials != k.producer.dials.Load() {
+		if err := k.prove(ctx); err != nil {
+			return 0, err
+		}
+	}
 	records, count, bytes := k.records(changes)
 	began := time.Now()
 	err := k.commit(ctx, records)
@@ -235,16 +213,16 @@ func (k *kafka) stamp() []kgo.RecordHeader {
 	return nil
 }
 
-// Sync has nothing left to write. It asks whether all is still there, since a marker that was aborted would still be read by some.
+// Sync has nothing left to write. It asks whether all is still there.
 func (k *kafka) Sync(ctx context.Context, _ region.Timestamp) error {
 	err := retry(ctx, k.logger, "Kafka", func() error {
 		if err := k.connect(ctx); err != nil {
 			return err
 		}
-		return k.checkEnds(ctx)
+		return k.prove(ctx)
 	})
 	if err == nil {
-		k.synced, k.witnesses.synced = maps.Clone(k.ends), maps.Clone(k.witnesses.last)
+		k.synced = k.written
 	}
 	return err
 }
@@ -269,11 +247,16 @@ func (k *kafka) markEach(ctx context.Context, resolved func(partition int32) reg
 		if err := k.connect(ctx); err != nil {
 			return err
 		}
-		partitions, err := k.partitions(ctx, k.producer.client)
-		if err != nil {
+		if err := k.prove(ctx); err != nil {
 			return err
-		} else if partitions > k.producer.partitions {
+		}
+		partitions := len(k.producer.proof.Load().partitions)
+		if partitions > k.producer.partitions {
 			k.Close()
+			return fmt.Errorf("the topic now has %d partitions", partitions)
+		}
+		if err := k.proveOthers(ctx); err != nil {
+			return err
 		}
 		records := make([]kgo.Record, partitions)
 		for i := range records {
@@ -283,21 +266,14 @@ func (k *kafka) markEach(ctx context.Context, resolved func(partition int32) reg
 	})
 }
 
-// commit makes one try.
+// commit makes one try, under the producer's last proof.
 func (k *kafka) commit(ctx context.Context, records []kgo.Record) error {
-	if err := k.connect(ctx); err != nil {
-		return err
-	}
-	err := k.noteLoss(k.producer.transact(ctx, records, k.ends))
-	if err != nil {
+	if err := k.producer.transact(ctx, records, k.written); err != nil {
 		k.ousted = k.ousted || isAny(err, fenced)
 		k.Close()
 		return err
 	}
-	if err := retry(ctx, k.logger, "Kafka", func() error { return k.checkWitnesses(ctx, nil) }); err != nil {
-		return err
-	}
-	k.witnesses.note(records)
+	k.written = k.written.after(records)
 	return nil
 }
 

@@ -21,13 +21,10 @@ const abortWait = 3 * time.Second
 // leastLimit is too short for a transaction to commit in.
 const leastLimit = 100 * time.Millisecond
 
-var (
-	errSlow   = errors.New("a transaction has taken too long")
-	errBroken = errors.New("connections keep breaking during a transaction")
-)
+// idleLimit keeps a quiet producer's connections, since new ones need a new proof. The brokers keep them for twice as long.
+const idleLimit = 5 * time.Minute
 
-// mostBreaks is how often the client may lose a connection over one transaction's records, which it sends again at the same length.
-const mostBreaks = 1
+var errSlow = errors.New("a transaction has taken too long")
 
 // producer is a Kafka client that has fenced all earlier ones of its transactional ID.
 type producer struct {
@@ -37,6 +34,8 @@ type producer struct {
 	partitions int
 	limit      time.Duration
 	dealing    atomic.Pointer[dealing]
+	dials      atomic.Int64
+	proof      atomic.Pointer[proof]
 }
 
 // dealing lasts until the client has put each of a transaction's records in its partition's buffer.
@@ -44,9 +43,8 @@ type dealing struct {
 	left atomic.Int64
 	done <-chan struct{}
 	end  func()
-	// breaks counts the requests that have lost their connection, and fail ends the transaction.
-	breaks atomic.Int64
-	fail   func(error)
+	// fail ends the transaction.
+	fail func(error)
 }
 
 // newProducer gives a transaction three times the patience, or less if the brokers allow none so long. They do not tell their limit.
@@ -63,6 +61,7 @@ func newProducerWithin(ctx context.Context, to *topic, id string, patience, limi
 	p := &producer{id: id, limit: limit}
 	p.client, err = to.newClient(
 		kgo.TransactionalID(id), kgo.TransactionTimeout(2*p.limit), kgo.RequestTimeoutOverhead(patience), kgo.WithHooks(p),
+		p.dialer(to), kgo.ConnIdleTimeout(idleLimit),
 		kgo.DefaultProduceTopic(to.name), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ManualFlushing(),
 		// A portion has its own bound. The client would fail a record that passed one of these, and go on with the next.
 		kgo.MaxBufferedRecords(math.MaxInt32), kgo.ProducerBatchMaxBytes(MostBytes+1<<20),
@@ -70,7 +69,8 @@ func newProducerWithin(ctx context.Context, to *topic, id string, patience, limi
 	if err != nil {
 		return nil, err
 	}
-	if p.partitions, err = to.partitions(ctx, p.client); err == nil {
+	all, err := to.describeAll(ctx, p.client)
+	if p.partitions = len(all); err == nil {
 		if _, _, err = p.client.ProducerID(ctx); err == nil {
 			return p, nil
 		}
@@ -92,8 +92,8 @@ func cannotTransact(id string, err error) error {
 	return fmt.Errorf("the transactional ID %q: %w%s", id, err, advice)
 }
 
-// transact commits the records, and moves ends past them. After an error the producer must be closed.
-func (p *producer) transact(life context.Context, records []kgo.Record, ends map[int32]int64) (err error) {
+// transact commits the records, which are to follow the trail. After an error the producer must be closed.
+func (p *producer) transact(life context.Context, records []kgo.Record, last trail) (err error) {
 	ctx, cancel := context.WithTimeoutCause(life, p.limit, errSlow)
 	defer cancel()
 	number, epoch, err := p.client.ProducerID(ctx)
@@ -114,37 +114,16 @@ func (p *producer) transact(life context.Context, records []kgo.Record, ends map
 	} else if err != nil {
 		return err
 	}
-	// Sequence numbers may begin again with each transaction, so that only its offset shows a gap before it.
+	// Only this shows a loss under a leader that has been replaced and has come back since the proof.
 	firsts := map[int32]int64{}
 	for _, r := range slices.Backward(records) {
 		firsts[r.Partition] = r.Offset
 	}
-	if err := checkOffsets(firsts, ends); err != nil {
+	if err := last.checkEnds(firsts); err != nil {
 		return err
 	}
 	if err := p.client.EndTransaction(ctx, kgo.TryCommit); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
-	}
-	for i := range records {
-		ends[records[i].Partition] = records[i].Offset + 1
-	}
-	return nil
-}
-
-// lossError is errLost, with the offsets at which some partitions were found to end.
-type lossError struct {
-	error
-	found map[int32]int64
-}
-
-func (e lossError) Unwrap() error { return e.error }
-
-// checkOffsets is a lossError if a partition was found to end earlier than it did.
-func checkOffsets(found, ends map[int32]int64) error {
-	for partition, offset := range found {
-		if offset >= 0 && offset < ends[partition] {
-			return lossError{fmt.Errorf("%w: partition %d has gone back from offset %d to %d", errLost, partition, ends[partition], offset), found}
-		}
 	}
 	return nil
 }
@@ -196,12 +175,10 @@ func (p *producer) OnProduceRecordPartitioned(*kgo.Record, int32) {
 	}
 }
 
+// OnBrokerE2E ends the transaction of a request that has lost its connection, with the cause.
 func (p *producer) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, outcome kgo.BrokerE2E) {
-	if key != kmsg.Produce.Int16() || outcome.Err() == nil {
-		return
-	}
-	if d := p.dealing.Load(); d.breaks.Add(1) > mostBreaks {
-		d.fail(fmt.Errorf("%w: %w", errBroken, outcome.Err()))
+	if key == kmsg.Produce.Int16() && outcome.Err() != nil {
+		p.dealing.Load().fail(outcome.Err())
 	}
 }
 

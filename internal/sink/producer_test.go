@@ -36,10 +36,11 @@ func TestNothingGetsPastARefusalThatComesWhileRecordsAreDealt(t *testing.T) {
 	to := &topic{name: "changes", logger: slog.New(slog.DiscardHandler), options: []kgo.Opt{kgo.SeedBrokers(brokers.ListenAddrs()...), kgo.WithHooks(sluggish{})}}
 	p, err := newProducer(t.Context(), to, "id", mostPatience)
 	require.NoError(t, err)
+	require.NoError(t, (&kafka{topic: *to, producer: p}).prove(t.Context()))
 	records := make([]kgo.Record, 100)
 	records[0].Value = make([]byte, 10_000)
 	_, _ = rand.Read(records[0].Value)
-	require.ErrorIs(t, p.transact(t.Context(), records, map[int32]int64{}), kerr.MessageTooLarge)
+	require.ErrorIs(t, p.transact(t.Context(), records, nil), kerr.MessageTooLarge)
 	p.client.Close()
 	require.Zero(t, brokers.PartitionInfo("changes", 0).HighWatermark)
 }

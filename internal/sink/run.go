@@ -168,7 +168,7 @@ func (s *run) resolve(ctx context.Context, saved *client.NamedSubscription, reso
 	default:
 		return nil
 	}
-	return s.timed(func() error { return s.to.Mark(ctx, s.marked) })
+	return s.timed(func() error { return s.mark(ctx) })
 }
 
 func (s *run) save(ctx context.Context, saved client.NamedSubscription) error {

@@ -148,7 +148,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 		source.After = s.After
 	}
 	source.NeedsFreshReaders = (saved.WithContents || saved.Destination == 0) && s.After == 0
-	source.Destination, source.Spread = saved.Destination, int(holdings(saved, false)[0].Spread)
+	source.Destination, source.Spread = saved.Destination, len(together(ofParts(saved), false)[0].trail())
 	for i, part := range saved.Parts {
 		if source.Checkpoints[i] = part.Checkpoint; i > 0 {
 			source.Cuts = append(source.Cuts, part.Range.Start)

@@ -3,6 +3,7 @@ package sink
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,7 +24,9 @@ var errNoAnswer = errors.New("the broker's answer leaves the topic's partitions 
 
 // topic is a Kafka topic, and what the subscription's last markers in it say.
 type topic struct {
-	options      []kgo.Opt
+	options []kgo.Opt
+	// secure is nil without TLS.
+	secure       *tls.Config
 	name         string
 	subscription []byte
 	logger       *slog.Logger
@@ -45,7 +48,7 @@ type topic struct {
 
 func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 	// A refused batch waits for new metadata, by default for 5 s.
-	return kgo.NewClient(slices.Concat(t.options, options, []kgo.Opt{kgo.ClientID("quarry"), kgo.WithLogger(kafkaLog{t.logger}), kgo.MetadataMinAge(time.Second)})...)
+	return kgo.NewClient(slices.Concat(t.options, []kgo.Opt{kgo.Dialer(t.dial)}, options, []kgo.Opt{kgo.ClientID("quarry"), kgo.WithLogger(kafkaLog{t.logger}), kgo.MetadataMinAge(time.Second)})...)
 }
 
 // ID has only the name to go by before Kafka 2.8. The brokers' addresses may change.
@@ -176,15 +179,15 @@ func (t *topic) describe(ctx context.Context, brokers *kgo.Client) (*kmsg.Metada
 	return found, err
 }
 
-// describeKeyed returns the partitions that have keys.
-func (t *topic) describeKeyed(ctx context.Context, brokers *kgo.Client) ([]kmsg.MetadataResponseTopicPartition, error) {
+// describeAll returns the partitions, which begin with those that have keys.
+func (t *topic) describeAll(ctx context.Context, brokers *kgo.Client) ([]kmsg.MetadataResponseTopicPartition, error) {
 	found, err := t.describe(ctx, brokers)
 	if err != nil {
 		return nil, err
 	} else if len(found.Partitions) < t.keyed {
 		return nil, errNoAnswer
 	}
-	return found.Partitions[:t.keyed], nil
+	return found.Partitions, nil
 }
 
 func (t *topic) describeAt(ctx context.Context, broker kmsg.Requestor) (*kmsg.MetadataResponseTopic, error) {
@@ -207,14 +210,6 @@ func (t *topic) describeAt(ctx context.Context, broker kmsg.Requestor) (*kmsg.Me
 		slices.SortFunc(found.Partitions, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
 		return found, nil
 	}
-}
-
-func (t *topic) partitions(ctx context.Context, brokers *kgo.Client) (int, error) {
-	found, err := t.describe(ctx, brokers)
-	if err != nil {
-		return 0, err
-	}
-	return max(len(found.Partitions), t.keyed), nil
 }
 
 // kafkaLog passes on the client's warnings, and a broker's reason for a retry, which only its account of each request has.

@@ -25,8 +25,6 @@ type traces struct {
 	// cut says that retention or compaction has removed some of the partition's records.
 	cut bool
 
-	// committed is the timestamp of the last marker whose transaction is known to have committed, or 0.
-	committed region.Timestamp
 	// stamps has the last offset at which each was read on one of the subscription's records.
 	stamps map[string]int64
 
@@ -119,14 +117,15 @@ type partition struct {
 
 // search reads from the end, in ever longer stretches.
 func (p partition) search(ctx context.Context, start, end int64) (traces, error) {
+	const searchBytes = 256 << 10
 	found := traces{cut: start > 0, writers: map[string]writer{}, stamps: map[string]int64{}}
 	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
-	if _, _, err := p.fetch(ctx, end); err != nil {
+	if _, _, err := p.fetch(ctx, end, searchBytes); err != nil {
 		return found, fmt.Errorf("reading the topic, to find the last marker: %w", err)
 	}
 	for length := int64(256); found.marker == nil && end > start; end, length = end-length, 2*length {
 		for at := max(end-length, start); at < end; {
-			records, next, err := p.fetch(ctx, at)
+			records, next, err := p.fetch(ctx, at, searchBytes)
 			if err != nil {
 				return found, err
 			}
@@ -144,15 +143,8 @@ func (p partition) search(ctx context.Context, start, end int64) (traces, error)
 
 func (t *traces) judgeMarkers() {
 	for _, marker := range t.markers {
-		end := t.endingOf(marker)
-		if end.aborts {
-			continue
-		}
-		if t.marker == nil || marker.Offset > t.marker.Offset {
+		if !t.endingOf(marker).aborts && (t.marker == nil || marker.Offset > t.marker.Offset) {
 			t.marker = marker
-		}
-		if end.offset != math.MaxInt64 {
-			t.committed = max(t.committed, resolvedOf(marker))
 		}
 	}
 	t.markers = nil
@@ -202,10 +194,10 @@ func (t *traces) note(record *kgo.Record, subscription []byte) {
 	t.writers[name] = w
 }
 
-// fetch does not wait for records, as a consumer would for any that compaction has removed.
-func (p partition) fetch(ctx context.Context, from int64) (records []*kgo.Record, next int64, _ error) {
+// fetch does not wait for records, as a consumer would for any that compaction has removed. It gets one batch at least.
+func (p partition) fetch(ctx context.Context, from int64, bytes int32) (records []*kgo.Record, next int64, _ error) {
 	request, asked := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
-	asked.Partition, asked.FetchOffset, asked.PartitionMaxBytes = p.number, from, 256<<10
+	asked.Partition, asked.FetchOffset, asked.PartitionMaxBytes = p.number, from, bytes
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: p.name, TopicID: p.id, Partitions: []kmsg.FetchRequestTopicPartition{asked}}}
 	for {
 		answer, err := request.RequestWith(ctx, p.leader)

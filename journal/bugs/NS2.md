@@ -6,7 +6,7 @@
 
 **Cause.** The bookmark has the sum of the partitions' ends, and the sink's own next marker added more to the others than that one had lost.
 
-**Fix.** A marker is one transaction, so a partition that lacks one which another has committed has lost its end. See [the decision](../subscriptions/sinks-prove-continuity.md).
+**Fix.** A marker is one transaction, so a partition that lacks one which another has committed has lost its end. [Trails](../subscriptions/kafka-trails.md) have since replaced that rule and the sum.
 
 **Cost.** A second reading of the topic, if the first finds such a difference.
 

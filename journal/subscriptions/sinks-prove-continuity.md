@@ -15,7 +15,7 @@ Only PostgreSQL's sink noticed, because its timestamp is written before the chec
 |---|---|---|
 | Folder | The name in `.marked` | Its working directory, which is renamed after each file |
 | Bucket | The timestamp in `.writer` | `.writer`, read before each write of it, and the ID |
-| Topic | Its last marker, which every partition must have, and the sum of its partitions' end offsets | The end offsets before each marker, and the run's last records, read back after each new connection or leader |
+| Topic | Its last marker, and [each part's last record in each partition](kafka-trails.md) | Those records, read back before anything goes over a new connection or to a new leader |
 | Table | `resolved`, against the checkpoint itself, and [a total of its rows](table-proofs.md) | The same, in each commit |
 | Webhook | It cannot be asked | Nothing but its status |
 
@@ -37,13 +37,12 @@ These were weighed by argument. Only the last was built.
 
 - A destination of v0.8.0 has no bookmark, and is believed the first time.
 - Readers delete files, so a copy that has the very newest note and lacks files passes. So does a part's path on MinIO that is emptied between the read and the write of its note.
-- To a new run, a loss after a topic's last marker shows only in its offsets, and records that were written since can make those up: a group's other parts', or those of a marker that was cut short.
-  A run that goes on reads its own records back, and on a loss saves a bookmark which no topic meets. Kafka's leader epochs could show any truncation exactly, but a bookmark has no room for one a partition.
+- A topic has [its own list](kafka-trails.md#what-is-not-proved).
 
 ## What failed
 
 - The first sum had only the partitions that a run had written, which proved almost nothing for a group's part. It is now read from the brokers, with their leaders' epochs, so that a deposed leader cannot report a loss.
-- The sum alone let one partition's loss pass: see [NS2](../bugs/NS2.md).
+- The sum alone let one partition's loss pass ([NS2](../bugs/NS2.md)), and so did the guards that were added to it. [Trails](kafka-trails.md) replaced them all.
 - The search for the last marker took aborted ones, so a sink that had noticed a loss could have hidden it from the next.
 - The table of events found that a sink with another `--format` showed a webhook a new ID before it was refused.
 

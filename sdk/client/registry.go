@@ -87,7 +87,7 @@ type NamedSubscription struct {
 	Destination uint64
 	// Format names how changes are written at the Destination. It is given with that, and kept by the same rules.
 	Format string
-	// Bookmark is at most 64 bytes that say what the Destination held. A save with a FencingToken sets it, or its part's, unless it gives
+	// Bookmark says what the Destination held, in at most its part's share of 1 MiB. A save with a FencingToken sets it, or its part's, unless it gives
 	// none or a lower Checkpoint. All are cleared when the subscription is given another Destination.
 	Bookmark []byte
 	// Takeovers is set in answers. It counts the times that it has been resumed or joined.

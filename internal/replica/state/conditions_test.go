@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -181,7 +182,30 @@ func TestABookmarkGoesWithItsCheckpointAndDestination(t *testing.T) {
 	require.Equal(t, []string{"c", "", "b"}, save(7, 11, base+2, "c"))
 	require.Equal(t, []string{"c", "", "b"}, save(7, 11, base+3, ""))
 	require.Equal(t, []string{"", "", ""}, save(7, 13, base+3, ""))
-	require.ErrorIs(t, l.saveAs(&quarryv1.Subscription{FencingToken: 7, Bookmark: make([]byte, 65)}, &saveRequest{}), refusal.Invalid)
+	require.ErrorIs(t, l.saveAs(&quarryv1.Subscription{FencingToken: 7, Bookmark: make([]byte, 1<<19+1)}, &saveRequest{}), refusal.Invalid)
+}
+
+func TestLongBookmarksShareTheRoomOfLongKeys(t *testing.T) {
+	l := newLog(t)
+	save := func(name string, token uint64, bytes int) error {
+		given := &quarryv1.Subscription{Name: name, FencingToken: token, Checkpoint: l.allocate(AllocateTimestamps, 1), Destination: 1, Bookmark: make([]byte, bytes)}
+		return l.message(SaveSubscription, &saveRequest{Subscription: given})
+	}
+	const long = 1_000_000
+	for i := range rules.BulkBytes/long + 1 {
+		name := fmt.Sprint(i)
+		require.NoError(t, save(name, 0, 0))
+		require.NoError(t, l.message(SaveSubscription, &saveRequest{Subscription: &quarryv1.Subscription{Name: name}, ResumeToken: 7}))
+		if err := save(name, 7, long); i < rules.BulkBytes/long {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "limit of 32 MiB")
+			require.NoError(t, save(name, 7, rules.UsualBytes))
+		}
+	}
+	l.reload()
+	require.Len(t, l.subscription("0").GetBookmark(), long)
+	require.NoError(t, save("0", 7, long))
 }
 
 func TestNoWriteIsGivenTheTimestampThatEndsContents(t *testing.T) {

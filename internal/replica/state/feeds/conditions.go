@@ -16,8 +16,11 @@ func (t *Table) draftConditions(request *quarryv1.SaveSubscriptionRequest, old, 
 	if err := checkOwner(request, old, saved, t.leases[old.GetName()].flags); err != nil {
 		return err
 	}
-	if given := request.GetSubscription(); len(given.GetFormat()) > rules.MaxTextBytes || len(given.GetBookmark()) > maxBookmarkBytes {
-		return refusal.Invalid.Because("a format's name has at most %d bytes, and a bookmark %d", rules.MaxTextBytes, maxBookmarkBytes)
+	if len(request.GetSubscription().GetFormat()) > rules.MaxTextBytes {
+		return refusal.Invalid.Because("a format's name has at most %d bytes", rules.MaxTextBytes)
+	}
+	if err := t.checkRoomForBookmark(request, old); err != nil {
+		return err
 	}
 	if err := t.checkUnchanged(request, old); err != nil {
 		return err

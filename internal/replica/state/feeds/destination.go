@@ -6,12 +6,14 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // unnamedDestination stands for that of a subscriber which gives none. It is even, so it is no other's.
 const unnamedDestination = 2
 
-const maxBookmarkBytes = 64
+// maxBookmarkBytes is for all of a subscription's together, since answers have them all.
+const maxBookmarkBytes = 1 << 20
 
 // bind gives saved its destination and format. They are bound by the first subscriber to give them or to consume anything,
 // and only a lone subscriber that has already taken the subscription over can replace them.
@@ -51,6 +53,24 @@ func (t *Table) binding(s *quarryv1.Subscription) *quarryv1.Subscription {
 	}
 	return s
 }
+
+// checkRoomForBookmark counts long bookmarks with long keys. One that is no longer than the last is never refused.
+func (t *Table) checkRoomForBookmark(request *quarryv1.SaveSubscriptionRequest, old *quarryv1.Subscription) error {
+	given, last := request.GetSubscription().GetBookmark(), old.GetBookmark()
+	if at := heldPart(old, request.GetSubscription().GetFencingToken()); at >= 0 {
+		last = old.GetParts()[at].GetBookmark()
+	}
+	if most := maxBookmarkBytes / max(len(old.GetParts()), 1); len(given) > most {
+		return refusal.Invalid.Because("a bookmark of the subscription %q has at most %d bytes, not %d: create one with fewer parts", old.GetName(), most, len(given))
+	}
+	if bulkOf(given) <= bulkOf(last) {
+		return nil
+	}
+	return t.checkRoom("the subscription's keys and bookmarks", request.GetCaller(), old.GetName(), sizeOf(old)+bulkOf(given)-bulkOf(last))
+}
+
+// bulkOf is what a bookmark counts for.
+func bulkOf(bookmark []byte) int { return max(len(bookmark)-rules.UsualBytes, 0) }
 
 // noteBookmark follows a save that has been taken. A bookmark speaks of one destination, and is kept for it while another
 // subscriber has the changes.

@@ -171,11 +171,12 @@ func free(p *part) { p.Holder, p.FencingToken, p.Recalled = nil, 0, false }
 func (t *Table) lapsed(w *worker) bool { return t.Uptime-w.GetRenewedMillis() >= workerLease }
 
 // describeParts has only the names and renewals of live workers, and only the tokens of the parts that one of them is to run.
+// A worker, which asks often, gets only its own parts' bookmarks.
 func (t *Table) describeParts(s *quarryv1.Subscription, forWorker uint64) (parts []*part, workers []*worker) {
 	bound := t.binding(s) != nil
 	for _, p := range s.GetParts() {
 		shown := &part{Range: p.GetRange(), Checkpoint: p.GetCheckpoint(), ContentsConsumed: p.GetContentsConsumed()}
-		if bound {
+		if bound && (forWorker == 0 || p.GetHolder().GetId() == forWorker) {
 			shown.Bookmark = p.GetBookmark()
 		}
 		if holder := p.GetHolder(); holder != nil && !t.lapsed(holder) {

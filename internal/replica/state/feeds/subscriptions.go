@@ -222,26 +222,35 @@ func (t *Table) SubscriptionRange(name string) (*quarryv1.KeyRange, []*quarryv1.
 }
 
 func (t *Table) checkRoomForKeys(step rules.Step, caller string, added *quarryv1.Subscription) error {
-	size := func(s *quarryv1.Subscription) int {
-		total := len(s.GetRange().GetStart()) + len(s.GetRange().GetEnd()) + groupBytes*min(len(s.GetParts()), 1)
-		for _, p := range s.GetParts() {
-			total += len(p.GetRange().GetStart()) + len(p.GetRange().GetEnd())
-		}
-		for _, keys := range s.GetRanges() {
-			total += rangeBytes + len(keys.GetStart()) + len(keys.GetEnd())
-		}
-		return total
+	if step.Version < rules.Version8 {
+		caller = ""
 	}
-	err := rules.CheckBulk("the subscription's keys", size(added), func(yield func(int) bool) {
-		t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool { return yield(size(s)) })
+	return t.checkRoom("the subscription's keys", caller, added.GetName(), sizeOf(added))
+}
+
+func sizeOf(s *quarryv1.Subscription) int {
+	total := len(s.GetRange().GetStart()) + len(s.GetRange().GetEnd()) + groupBytes*min(len(s.GetParts()), 1) + bulkOf(s.GetBookmark())
+	for _, p := range s.GetParts() {
+		total += len(p.GetRange().GetStart()) + len(p.GetRange().GetEnd()) + bulkOf(p.GetBookmark())
+	}
+	for _, keys := range s.GetRanges() {
+		total += rangeBytes + len(keys.GetStart()) + len(keys.GetEnd())
+	}
+	return total
+}
+
+// checkRoom refuses to let the subscription of a name take so many bytes, beside the others.
+func (t *Table) checkRoom(what, caller, name string, size int) error {
+	err := rules.CheckBulk(what, size, func(yield func(int) bool) {
+		t.subscriptions.Scan(func(other string, s *quarryv1.Subscription) bool { return other == name || yield(sizeOf(s)) })
 	})
-	if err != nil || step.Version < rules.Version8 || caller == "" {
+	if err != nil || caller == "" {
 		return err
 	}
 	// With its own counted twice, an owner takes no more than it leaves.
-	if rules.CheckBulk("", size(added), func(yield func(int) bool) {
-		t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool {
-			return yield(size(s)) && (s.GetOwner() != caller || yield(size(s)))
+	if rules.CheckBulk("", size, func(yield func(int) bool) {
+		t.subscriptions.Scan(func(other string, s *quarryv1.Subscription) bool {
+			return other == name || yield(sizeOf(s)) && (s.GetOwner() != caller || yield(sizeOf(s)))
 		})
 	}) != nil {
 		return refusal.Invalid.Because("%q already has as much room for subscriptions with parts or long keys as the cluster has left for others: "+
