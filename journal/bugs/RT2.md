@@ -21,7 +21,7 @@ A start that is later than that must then name its cluster, unless it asks for a
 | Let a client vouch for timestamps past the first that it was given | One that retries until the cluster has reached its old timestamp would vouch for that |
 | Give each cluster its own low bits | Timestamps that are ahead of the clock run through all of them |
 
-**Cost.** On such a cluster, for good, `--after TIMESTAMP` needs `--cluster`, and `After` needs `ClusterID`.
+**Cost.** On such a cluster, for good, `--after TIMESTAMP` needs `--cluster`, and `After` needs `ClusterID`, unless [the cluster has just given it](NU3.md).
 
 **Left.** An ID that is read afresh, and not saved with the timestamp, passes, and v0.8.0's SDK sends such a one. So does any start after a restore with `--time-floor`, which is the operator's word. And if every store was down throughout the jump, a feed's starting timestamp can be past it, with no store lost.
 

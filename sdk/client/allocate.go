@@ -28,6 +28,7 @@ func (c *Client) Timestamp(ctx context.Context) (region.Timestamp, error) {
 // more than 2^18 a millisecond, the largest calls wait, and may get ErrOverloaded.
 func (c *Client) Timestamps(ctx context.Context, count uint64) (first region.Timestamp, err error) {
 	n, err := c.timestamps.await(ctx, count)
+	c.given.note(region.Timestamp(n))
 	return region.Timestamp(n), err
 }
 

@@ -97,6 +97,7 @@ type Client struct {
 	// reporter is the one that shares its connection with the allocators.
 	reporter    atomic.Pointer[Reporter]
 	feedServers feedServers
+	given       given
 	roll        keptRoll
 	revocations *revocationWatch
 	// answered has the last survey that each store has answered through this client.

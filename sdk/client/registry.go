@@ -82,10 +82,11 @@ type NamedSubscription struct {
 	ContentsConsumed bool
 	// Destination is an odd number that stands for where its changes go. It is 0 until one is given, and becomes even once changes
 	// are consumed with none. Giving another to TakeOver, WorkFor or a part's save is ErrInvalid, as is consuming a part with none.
-	// One that only came in an answer is not given by saving that. Only a lone subscriber's save replaces it.
+	// Only a lone subscriber's save replaces it.
 	// Every part then goes back to the subscription's checkpoint.
 	Destination uint64
 	// Format names how changes are written at the Destination. It is given with that, and kept by the same rules.
+	// A Destination that has one is not given by saving an answer that only told of it: set both on a Renewal.
 	Format string
 	// Bookmark says what the Destination held, in at most its part's share of 1 MiB. A save with a FencingToken sets it, or its part's, unless it gives
 	// none or a lower Checkpoint. All are cleared when the subscription is given another Destination.
@@ -102,7 +103,7 @@ type NamedSubscription struct {
 	WorkersHeard time.Duration
 
 	contentsEnd region.Timestamp
-	// anothers is the Destination of an answer whose request did not give it.
+	// anothers is the Destination of an answer whose request did not give it, if it has a Format, as a sink's has.
 	anothers uint64
 }
 
@@ -121,7 +122,9 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 		Destination: s.GetDestination(), Held: time.Duration(s.GetHeldMillis()) * time.Millisecond, PreviousValues: s.GetPreviousValues(),
 		Format: s.GetFormat(), Takeovers: s.GetTakeovers(), InUse: s.GetInUse(), Bookmark: s.GetBookmark(), contentsEnd: region.Timestamp(s.GetContentsEnd()),
-		anothers: s.GetDestination(),
+	}
+	if named.Format != "" {
+		named.anothers = named.Destination
 	}
 	if len(s.GetRanges()) > 0 {
 		named.Ranges = wire.KeysOf(s)
@@ -184,6 +187,9 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 		PreviousValues: s.PreviousValues, Format: s.Format, Id: s.ID, Bookmark: s.Bookmark,
 	}
 	request.ContentsConsumed, request.ClusterId = s.ContentsConsumed, cmp.Or(s.ClusterID, c.config.ClusterID)
+	if s.FencingToken == 0 && !request.GetMustExist() {
+		request.ClusterId = c.originOf(s.Checkpoint, s.ClusterID)
+	}
 	for _, keys := range s.Ranges {
 		request.Subscription.Ranges = append(request.Subscription.Ranges, wire.RangeToProto(keys))
 	}
@@ -195,6 +201,7 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	if saved.Destination == s.Destination {
 		saved.anothers = 0
 	}
+	c.given.noteCheckpoints(saved)
 	return saved, err
 }
 
@@ -235,6 +242,7 @@ func (c *Client) Subscription(ctx context.Context, name string) (NamedSubscripti
 	if at < 0 {
 		return NamedSubscription{}, refusal.NotFound.Because("there is no subscription %.256q: it was never created, was dropped, or has expired", name)
 	}
+	c.given.noteCheckpoints(all[at])
 	return all[at], nil
 }
 

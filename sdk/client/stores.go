@@ -209,7 +209,8 @@ func (c *Client) removeStore(ctx context.Context, request *quarryv1.RemoveStoreR
 // anonymousTimestamp is Timestamp for the client's own needs. It claims no store, and is never fenced.
 func (c *Client) anonymousTimestamp(ctx context.Context) (region.Timestamp, error) {
 	if c.timestamps.session.Load() == 0 {
-		return c.Timestamp(ctx)
+		n, err := c.timestamps.await(ctx, 1)
+		return region.Timestamp(n), err
 	}
 	request := &quarryv1.AllocateTimestampsRequest{Count: 1}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.AllocateTimestamps, request)

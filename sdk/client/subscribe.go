@@ -31,7 +31,8 @@ type SubscribeOptions struct {
 	// with Contents once those are consumed.
 	After region.Timestamp
 	// ClusterID is that of the cluster that gave After, so save the two together. Any other is ErrWrongCluster. Without it or
-	// Config.ClusterID, a timestamp that a lost cluster may also have given is ErrExpired, unless all the Contents are asked for.
+	// Config.ClusterID, a timestamp that a lost cluster may also have given is ErrExpired, unless all the Contents are asked for,
+	// or it is the checkpoint, or one of the last 256 that this client has returned.
 	ClusterID uint64
 	// Name resumes a named subscription, which gives the range and the timestamp, and saves its
 	// checkpoint as batches are consumed. SaveSubscription creates one. If it was dropped or has
@@ -100,10 +101,9 @@ type Subscription struct {
 	reconnects atomic.Uint64
 	parts      shelf.Parts
 	// decoded is the last batch's changes, and told the last resolved timestamp that a batch had.
-	decoded *[]region.Change
-	told    region.Timestamp
-	// contentsEnd, unless 0, is the least that a resolved timestamp may be given as.
-	contentsEnd region.Timestamp
+	decoded     *[]region.Change
+	told        region.Timestamp
+	contentsEnd contentsEnd
 	// seen is for Deduplicate.
 	seen     *repeats.Filter
 	named    *checkpointer
@@ -151,6 +151,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 
 func (s *Subscription) start(ctx context.Context, giveUp time.Time) error {
 	asked := s.options
+	asked.ClusterID = s.client.originOf(asked.After, asked.ClusterID)
 	var err error
 	if asked.Name != "" {
 		// After is about to move the checkpoint, so no earlier list will do.
@@ -160,6 +161,7 @@ func (s *Subscription) start(ctx context.Context, giveUp time.Time) error {
 		err = s.resumeNamed()
 	} else if err = s.narrow(); err == nil && asked.After == 0 {
 		s.options.After, err = s.client.anonymousTimestamp(ctx)
+		s.client.given.note(s.options.After)
 	}
 	if err == nil {
 		err = s.connect(giveUp)
@@ -191,12 +193,12 @@ func (s *Subscription) Next() (Batch, error) {
 		read = s.readTransaction
 	}
 	for s.ctx.Err() == nil {
-		batch, err := read()
-		batch.Resolved = s.pastContents(batch.Resolved)
+		batch, err := s.pastContents(read)
 		if err != nil {
 			s.cancel(err)
 		} else if (batch.Resolved != 0 || len(batch.Changes) > 0) && s.options.Part.awaitLease(s.ctx) {
 			s.told = max(s.told, batch.Resolved)
+			s.client.given.note(batch.Resolved)
 			return batch, nil
 		}
 	}

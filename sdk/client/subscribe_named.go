@@ -26,8 +26,6 @@ type checkpointer struct {
 	// saved is the subscription as it was resumed, with this subscriber's token.
 	saved    NamedSubscription
 	consumed atomic.Uint64
-	// lone is false for a worker. One may take its part to owe the contents for as long as that is at the first checkpoint.
-	lone bool
 	// expiredAfter is 0 until the feed has found that changes after it are gone.
 	expiredAfter atomic.Uint64
 	// ttl is the last that any save was told, and shortened is raised when that falls.
@@ -60,7 +58,7 @@ func (s *Subscription) resumeNamed() error {
 	s.options.After = cmp.Or(s.options.After, saved.Checkpoint)
 	s.options.Contents = s.options.Contents || saved.WithContents && s.options.After <= saved.Checkpoint
 	if saved.WithContents && s.options.After == saved.Checkpoint {
-		s.contentsEnd = saved.contentsEnd
+		s.contentsEnd = contentsEnd{at: saved.Checkpoint + 1, reserved: saved.contentsEnd != 0}
 	}
 	if s.options.Peek {
 		return nil
@@ -74,7 +72,7 @@ func (s *Subscription) resumeNamed() error {
 			return err
 		}
 	}
-	s.named = &checkpointer{client: s.client, saved: saved, lone: s.options.Part == nil, shortened: wake.NewSignal(), stopped: make(chan struct{})}
+	s.named = &checkpointer{client: s.client, saved: saved, shortened: wake.NewSignal(), stopped: make(chan struct{})}
 	s.named.ttl.Store(int64(saved.TTL))
 	go func() {
 		defer close(s.named.stopped)
@@ -145,7 +143,7 @@ func subscriptionLost(err error) bool {
 func (c *checkpointer) save(ctx context.Context, release bool) error {
 	renewal := c.saved.Renewal(c.saved.FencingToken, region.Timestamp(c.consumed.Load()))
 	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release, ExpiredAfter: c.expiredAfter.Load()}
-	renewal.HistoryExpired, renewal.ContentsConsumed = request.GetExpiredAfter() != 0, renewal.Checkpoint != 0 && c.lone
+	renewal.HistoryExpired = request.GetExpiredAfter() != 0
 	saved, err := c.client.saveSubscription(ctx, renewal, request)
 	if saved.TTL != 0 && c.ttl.Swap(int64(saved.TTL)) > int64(saved.TTL) {
 		c.shortened.Raise()
@@ -194,18 +192,6 @@ func describeKeys(keys region.Range) string {
 		end = fmt.Sprintf("%.64q", keys.End)
 	}
 	return "the keys from " + start + " up to " + end
-}
-
-// pastContents raises the resolved timestamp that ends a named subscription's contents, so that saving it raises the checkpoint.
-func (s *Subscription) pastContents(resolved region.Timestamp) region.Timestamp {
-	switch {
-	case resolved == 0 || resolved > s.contentsEnd:
-		return resolved
-	case s.told >= s.contentsEnd:
-		return 0
-	default:
-		return s.contentsEnd
-	}
 }
 
 func (s *Subscription) markConsumed() {

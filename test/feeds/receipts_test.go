@@ -111,7 +111,7 @@ func TestContentsDoNotFollowTheirConfirmedEnd(t *testing.T) {
 				// A program may take a feed that starts at the first checkpoint to have the contents.
 				saved, err := c.Client.Subscription(t.Context(), "copy")
 				require.NoError(t, err)
-				require.Equal(t, start == "now", saved.Checkpoint > created.Checkpoint)
+				require.Greater(t, saved.Checkpoint, created.Checkpoint)
 			})
 		}
 	}
@@ -121,23 +121,76 @@ func TestContentsDoNotFollowTheirConfirmedEnd(t *testing.T) {
 func TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents(t *testing.T) {
 	t.Parallel()
 	c, _, store := harness.StartFed(t, "", 1)
-	c.Quarry("subscription", "create", "copy", "--contents", "--split-at=m", fmt.Sprint("--after=", store.Put([]byte("v"), []byte("a"))))
-	for range 2 {
+	first := store.Put([]byte("v"), []byte("a"))
+	c.Quarry("subscription", "create", "copy", "--contents", "--split-at=m", fmt.Sprint("--after=", first))
+	for _, run := range []struct {
+		contents int
+		saves    bool
+	}{{1, false}, {1, true}, {0, true}} {
 		err := c.Client.Work(t.Context(), "copy", "w", func(ctx context.Context, part *client.SubscriptionPart) error {
 			if part.Index > 0 {
 				<-ctx.Done()
 				return nil
 			}
-			feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Name: "copy", Part: part})
+			feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Name: "copy", Part: part, ManualCheckpoint: true})
 			if err != nil {
 				return err
 			}
 			defer feed.Close()
-			if changes, err := harness.ReadThrough(feed, feed.After()); err != nil || changes != 1 {
-				return errors.Join(fmt.Errorf("the contents had %d changes", changes), err)
+			changes, err := harness.ReadThrough(feed, feed.After()+1)
+			if err != nil || (changes == 1) != (feed.After() == first) || changes > run.contents {
+				return errors.Join(fmt.Errorf("%d changes came after %d, and the first checkpoint is %d", changes, feed.After(), first), err)
+			}
+			if !run.saves {
+				return nil
 			}
 			return feed.Checkpoint(ctx)
 		})
 		require.NoError(t, err)
+	}
+}
+
+// The subscription is created in the past, where the timestamp after its checkpoint may be a change's.
+func TestContentsDoNotFollowAnEndThatWasNeverSaved(t *testing.T) {
+	t.Parallel()
+	c, _, store := harness.StartFed(t, "", 1)
+	store.Put([]byte("1"), []byte("a"), []byte("b"))
+	store.Timestamp()
+	store.Timestamp()
+	deleted := store.Delete([]byte("a"))
+	last := store.Put([]byte("2"), []byte("b"))
+	// read returns what comes up to the first resolved timestamp that reaches through.
+	read := func(feed *client.Subscription, through region.Timestamp) (changes []string, resolved region.Timestamp) {
+		for resolved < through {
+			batch, err := feed.Next()
+			require.NoError(t, err)
+			for _, change := range batch.Changes {
+				changes = append(changes, fmt.Sprintf("%s=%s", change.Key, change.Value))
+			}
+			resolved = batch.Resolved
+		}
+		return changes, resolved
+	}
+	for i, options := range []client.SubscribeOptions{{Deduplicate: true}, {Transactions: true}, {Deduplicate: true, PreviousValues: true}} {
+		for checkpoint, inContents := range map[region.Timestamp]int{deleted - 2: 2, deleted - 1: 3} {
+			all := []string{"a=1", "b=1", "a=", "b=2"}
+			options.Name, options.After, options.ManualCheckpoint = fmt.Sprint(i, "-", checkpoint), 0, true
+			c.Quarry("subscription", "create", options.Name, "--contents", fmt.Sprint("--after=", checkpoint))
+			first, err := c.Client.Subscribe(t.Context(), options)
+			require.NoError(t, err)
+			contents, end := read(first, 1)
+			require.Equal(t, all[:inContents], contents)
+			require.Equal(t, checkpoint+1, end)
+			rest, _ := read(first, last)
+			require.ElementsMatch(t, all[inContents:], rest)
+			require.NoError(t, first.Close())
+
+			options.After = end
+			second, err := c.Client.Subscribe(t.Context(), options)
+			require.NoError(t, err)
+			rest, _ = read(second, last)
+			require.ElementsMatch(t, all[inContents:], rest)
+			require.NoError(t, second.Close())
+		}
 	}
 }

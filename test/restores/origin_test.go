@@ -15,6 +15,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/test/harness"
 	"quarry.example/quarry/storefeed"
 )
@@ -105,6 +106,63 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 	require.Contains(t, c.Quarry(append(watch, own)...), "later")
 	c.Quarry(append(create, own)...)
 	require.Contains(t, c.Quarry(append(watch, "--contents")...), "missed")
+}
+
+func TestATimestampThatTheRestoredClusterHasJustGivenNeedsNoID(t *testing.T) {
+	t.Parallel()
+	old, oldFeed, oldStore := harness.StartFed(t, "", 1)
+	old.Registered(client.Store{ID: 2, Address: "127.0.0.1:1"})
+	backup := backup(old)
+	oldStore.Stop()
+	oldFeed.Kill()
+	old.Replicas[0].Kill()
+	c := harness.Restored(t, backup)
+	store := c.StartNode(1)
+	c.Quarry("survey", "--stores=1", "--yes")
+	store.Lead(storefeed.Handover{}, 2)
+	server, err := c.StartFeed()
+	require.NoError(t, err)
+	own, stranger := c.NewClient(c.Endpoints()...), c.NewClient(c.Endpoints()...)
+	follow := func(by *client.Client, options client.SubscribeOptions) (region.Timestamp, error) {
+		feed, err := by.Subscribe(t.Context(), options)
+		if err != nil {
+			return 0, err
+		}
+		defer feed.Close()
+		batch := client.Batch{}
+		for err == nil && batch.Resolved <= feed.After() {
+			batch, err = feed.Next()
+		}
+		return batch.Resolved, err
+	}
+
+	taken, err := own.Timestamp(t.Context())
+	require.NoError(t, err)
+	resolved, err := follow(own, client.SubscribeOptions{After: taken})
+	require.NoError(t, err)
+	require.NoError(t, harness.ErrorOf(follow(own, client.SubscribeOptions{After: resolved})))
+	require.NoError(t, harness.ErrorOf(own.CreateSubscription(t.Context(), client.NamedSubscription{Name: "s", Checkpoint: resolved})))
+	require.ErrorIs(t, harness.ErrorOf(follow(stranger, client.SubscribeOptions{After: resolved})), client.ErrExpired)
+	require.NoError(t, harness.ErrorOf(stranger.Subscription(t.Context(), "s")))
+	require.ErrorIs(t, harness.ErrorOf(follow(stranger, client.SubscribeOptions{After: resolved})), client.ErrExpired, "it had that one from elsewhere")
+	require.NoError(t, harness.ErrorOf(follow(stranger, client.SubscribeOptions{Name: "s", After: resolved, ManualCheckpoint: true})))
+
+	conn, err := grpc.NewClient(server.Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	overGRPC := func(after region.Timestamp) codes.Code {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		stream, err := quarryv1.NewFeedServiceClient(conn).Subscribe(ctx, &quarryv1.SubscribeRequest{After: uint64(after)})
+		require.NoError(t, err)
+		return status.Code(harness.ErrorOf(stream.Recv()))
+	}
+	require.Equal(t, codes.InvalidArgument, overGRPC(resolved), "nobody has resumed it")
+	require.Eventually(t, func() bool {
+		resumed, err := own.ResumeSubscription(t.Context(), "s")
+		return err == nil && overGRPC(resumed.Checkpoint) == codes.OK
+	}, harness.Patience, 10*time.Millisecond)
+	require.Equal(t, codes.InvalidArgument, overGRPC(resolved+1))
 }
 
 func TestAStoreThatIsGivenUpAfterAWholeRestoreRefusesNoTimestamp(t *testing.T) {

@@ -61,6 +61,21 @@ func TestASubscriberThatSavesAnAnswerAsItCameDoesNotPassForTheSink(t *testing.T)
 	await(sentElsewhere)
 }
 
+func TestADestinationThatIsSetOnAnAnswerIsKept(t *testing.T) {
+	t.Parallel()
+	const own = 11
+	c := harness.StartCluster(t, harness.Alone)
+	require.NoError(t, harness.ErrorOf(c.Client.CreateSubscription(t.Context(), client.NamedSubscription{Name: "s"})))
+	for range 3 {
+		s, err := c.Client.ResumeSubscription(t.Context(), "s")
+		require.NoError(t, err)
+		s.Destination, s.Checkpoint = own, c.Timestamp()
+		s, err = c.Client.RenewSubscription(t.Context(), s)
+		require.NoError(t, err)
+		require.EqualValues(t, own, s.Destination)
+	}
+}
+
 func TestASubscriptionKeepsToOneFormat(t *testing.T) {
 	t.Parallel()
 	for _, parts := range []string{"--parts=0", "--split-at=m"} {

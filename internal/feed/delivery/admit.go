@@ -96,9 +96,8 @@ func (s *Service) check(ctx context.Context, request *quarryv1.SubscribeRequest)
 		return refusal.WrongCluster.Because("the feed server at %s belongs to cluster %d, not %d", s.source.Address, s.source.Cluster.ClusterID(), id)
 	}
 	if fresh := request.GetContents() && len(request.GetContentsFrom()) == 0; request.GetClusterId() == 0 && !fresh {
-		if err := wire.CheckUnambiguous(after, region.Timestamp(s.source.View().Directory.GetAmbiguousAfter())); err != nil {
-			// It may be a named subscription's checkpoint, whose subscriber would report an expiry and lose its history.
-			return refusal.Invalid.Because("%s", refusal.From(err).Cause)
+		if err := s.checkBare(ctx, keys, after); err != nil {
+			return err
 		}
 	}
 	if !s.source.Healthy() {

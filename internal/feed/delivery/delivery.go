@@ -43,6 +43,9 @@ type Service struct {
 	questions                  questions
 	early                      earlyRounds
 
+	// listing is held while the subscriptions are read from the replicas.
+	listing sync.Mutex
+
 	senderCount atomic.Int64
 	// grpcStreams counts the subscribers on each gRPC connection.
 	grpcMu      sync.Mutex

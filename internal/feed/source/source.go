@@ -17,6 +17,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -94,6 +95,7 @@ type Cluster interface {
 	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
 	Timestamp(ctx context.Context) (region.Timestamp, error)
 	FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error)
+	Subscriptions(ctx context.Context) ([]client.NamedSubscription, error)
 	RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error)
 }
 

@@ -1,0 +1,20 @@
+# NU7: contents came again after an end that was never saved
+
+**Found by** a model acting as a tester, on the fix of [JF5](JF5.md).
+
+**How it showed.** A subscription was created with `--contents --after`, or by v0.8.0. Its subscriber had the contents and their resolved timestamp, saved nothing, gave that timestamp as `After`, and got them all again. So did a Go worker that had saved it.
+
+**Cause.** That timestamp was also the first checkpoint. A program that gives the checkpoint as `After` sends the same, and must get the contents.
+
+**Fix.** The contents now always end one timestamp later. In the past that one may be a change's, so the client holds the end back, and has a second feed read from the checkpoint up to its first resolved timestamp. It passes on only the changes of that one timestamp, and then the end.
+
+| Option | Verdict |
+|---|---|
+| Read the contents one timestamp later | A change of that timestamp would be folded into them, and a delete lost |
+| Give no resolved timestamp until the feed has passed the checkpoint | A whole backlog would come before the contents' end |
+| Have the replicas note that the end was handed out | Its subscriber may have died before it had stored anything |
+| Open the feed again after that end | It would have to reset the filter of repeats, the sorter and the previous values |
+
+**Cost.** Once for each such subscription, the contents' end waits for the history up to the next resolved timestamp, which is read twice. A change that is exactly one timestamp after the checkpoint comes before that end. Over gRPC a subscriber still says `contents_consumed`.
+
+**Tests.** `TestContentsDoNotFollowAnEndThatWasNeverSaved` and `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents`.
