@@ -90,10 +90,30 @@ func equalCuts(ctx context.Context, c *client.Client, ranges []region.Range, n i
 		pieces[least-1].Bytes += pieces[least].Bytes
 		pieces = slices.Delete(pieces, least, least+1)
 	}
-	for _, piece := range pieces[1:] {
-		cuts = append(cuts, piece.Range.Start)
+	for i := 1; i < n; i++ {
+		cuts = append(cuts, shortCut(pieces, i, ranges))
 	}
 	return cuts, nil
+}
+
+// shortCut returns the start of a piece, without what follows long after the point at which it differs from its neighbours'.
+// Every answer to a worker has all the cuts, and a subscription has room for only so many long ones.
+func shortCut(pieces []region.Part, i int, ranges []region.Range) Key {
+	const spare = 256
+	border := pieces[i].Range.Start
+	shared := max(sharedBytes(border, pieces[i-1].Range.Start), sharedBytes(border, pieces[i].Range.End))
+	short := border[:min(shared+spare, len(border))]
+	if !slices.ContainsFunc(ranges, func(keys region.Range) bool { return keys.Contains(short) }) {
+		return border
+	}
+	return short
+}
+
+func sharedBytes(a, b []byte) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 // wantsContents assumes nothing of a subscription that starts where another still owes its contents, since it may be meant to replace that.

@@ -17,6 +17,7 @@ import (
 // that much, and any doubt ends the run. So no marker is written after a gap.
 type holding struct {
 	// Through is its last marker, or a later timestamp up to which it has noted that it has every change.
+	// A webhook's is when a run last began there, which shows whether one has since a restore.
 	Through region.Timestamp
 	// Trails are those of the parts that share a topic, by index.
 	Trails []trail

@@ -45,7 +45,7 @@ func (c Config) postgres(url string) (Destination, error) {
 	if len(name) > 2 || slices.ContainsFunc(name, unfit) || name[len(name)-1] == progressTable {
 		return nil, fmt.Errorf("PostgreSQL needs --table NAME or --table SCHEMA.NAME, each of 1 to %d bytes, and other than %s", maxNameBytes, progressTable)
 	}
-	return &table{database: database{config, name, c.Logger, silence}}, nil
+	return &table{database: database{config, name, c.Logger, silence}, audit: new(audit)}, nil
 }
 
 // qualify gives the name the schema in which the table is, or would be created.
@@ -83,7 +83,7 @@ func (d *database) explain(err error) error {
 	case err == nil:
 		return nil
 	case code == codeChanged, errors.Is(err, pgx.ErrNoRows):
-		return fmt.Errorf("%w: another sink has taken %s, or it has been emptied or replaced", errInterrupted, d)
+		return fmt.Errorf("%w: another sink has taken %s, or it has been changed or replaced", errInterrupted, d)
 	case code == "", pgerrcode.IsConnectionException(code), pgerrcode.IsInsufficientResources(code), pgerrcode.IsOperatorIntervention(code),
 		pgerrcode.IsSystemError(code), pgerrcode.IsTransactionRollback(code), pgerrcode.IsInvalidTransactionState(code), code == pgerrcode.LockNotAvailable:
 		return fmt.Errorf("%w: %w", errInterrupted, err)

@@ -49,7 +49,8 @@ func TestATopicThatRetentionHasEmptiedIsNotNew(t *testing.T) {
 	require.ErrorContains(t, err, "may lack what came")
 }
 
-func TestAMarkerThatWasAbortedCountsForNothing(t *testing.T) {
+// Readers with Kafka's default isolation have had it.
+func TestAMarkerThatWasAbortedStillCoversChanges(t *testing.T) {
 	b := startBrokers(t)
 	var replaced error
 	to := b.mustOpen(func() error { return replaced })
@@ -63,6 +64,17 @@ func TestAMarkerThatWasAbortedCountsForNothing(t *testing.T) {
 	require.ErrorIs(t, to.Mark(t.Context(), 9), replaced)
 	b.mustOpen(owner)
 	require.Equal(t, []int{7, 9}, b.timestamps())
+	require.EqualValues(t, 9, b.mustOpen(owner).Marked())
+	next, err := b.openFor(sink.Source{ID: 2, After: 9}, owner)
+	require.NoError(t, err)
+	require.True(t, next.Covers(region.Change{Key: []byte("k"), Timestamp: 8}))
+}
+
+func TestAChangeWithAMarkersKeyIsNoMarker(t *testing.T) {
+	b := startBrokers(t)
+	to := b.mustOpen(owner)
+	require.NoError(t, to.Mark(t.Context(), 7))
+	require.NoError(t, to.Write(t.Context(), []region.Change{{Key: []byte("\xffquarry-resolved out"), Timestamp: 8}}))
 	require.EqualValues(t, 7, b.mustOpen(owner).Marked())
 }
 

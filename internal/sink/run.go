@@ -99,6 +99,9 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 		return err
 	}
 	s.marked = max(s.marked, s.to.Marked())
+	if _, is := s.to.(*webhook); is {
+		s.held.Through = run
+	}
 	return s.saveHolding(ctx, saved)
 }
 

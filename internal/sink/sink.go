@@ -166,7 +166,10 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	if err := s.checkHoldings(ctx, saved); err != nil {
 		return err
 	}
-	return s.awaitFeed(ctx, saved)
+	if err := s.awaitFeed(ctx, saved); err != nil {
+		return err
+	}
+	return outlast(ctx, s.Logger, func() error { return s.checkFallenBack(ctx, saved) })
 }
 
 // keepAlive renews the subscription whenever no feed does, as while the destination or the feed servers are down.

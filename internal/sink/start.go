@@ -52,6 +52,23 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 	return wire.CheckUnambiguous(s.After, region.Timestamp(directory.GetAmbiguousAfter()))
 }
 
+// checkFallenBack refuses to go on at a webhook from a backup's checkpoint. Other destinations show how far they go, and who wrote last.
+func (s *Sink) checkFallenBack(ctx context.Context, saved client.NamedSubscription) error {
+	if _, is := s.To.(*webhook); !is || s.After != 0 {
+		return nil
+	}
+	limits, err := s.Client.RetentionLimits(ctx)
+	if err != nil || max(saved.Checkpoint, together(ofParts(saved), false)[0].Through) >= limits.RestoredAt {
+		return err
+	}
+	// A subscription whose history is gone has its own advice.
+	if whole, _, err := s.Client.WholeAfter(ctx); err != nil || saved.Checkpoint < whole {
+		return err
+	}
+	return fmt.Errorf("the checkpoint is a backup's, so the webhook may have had later changes and markers: give --after its last marker, "+
+		"or %d if it has had no later one. If this restore is only a trial, start no sink", saved.Checkpoint)
+}
+
 func (s *Sink) formatName() string {
 	if s.Format.Debezium {
 		return "debezium"

@@ -30,15 +30,15 @@ RETURNING resolved, {untouched},
 const addUp = `
 WITH present AS (SELECT coalesce(sum({weight}), 0) AS rows FROM {copy})
 UPDATE {progress} SET total = CASE WHEN totalled = resolved THEN total ELSE rows END, totalled = resolved FROM present WHERE {owned}
-RETURNING total = rows, {files}`
+RETURNING total = rows, {files}, {bytes}`
 
 // table keeps a PostgreSQL table that is always the subscription's range as it stood at one resolved timestamp.
 //
 // That timestamp is written in the same transaction as the changes up to it, and before the checkpoint, so it takes the place of a marker.
 // Each run writes a random number beside it, without which no transaction commits.
 //
-// Beside it too is the total of the rows' weights, which shows whether anything else has removed, added or put back rows. Adding them
-// up reads the whole table. So a sink does that once, and again only if the table has become empty or has other files.
+// Beside it too is the total of the rows' weights, which shows whether anything else has changed them. Adding them up reads the whole
+// table. So a sink waits for that once, and again only if the table has become empty, has other files, or has failed an audit.
 type table struct {
 	database
 	source Source
@@ -47,6 +47,9 @@ type table struct {
 	filled region.Timestamp
 	// files stands for those that it had when it was last added up.
 	files int64
+	audit *audit
+	// endAudit is nil until a run has begun.
+	endAudit func()
 
 	session  *session
 	writer   int64
@@ -75,7 +78,8 @@ func (t *table) fill(statement string, more ...string) string {
 		"{stamp}", literal(t.source.Lineage.stamp()), "{stamps}", literal(strings.Join(t.source.stamps(), ",")),
 		"{owned}", fmt.Sprintf("id = %d AND writer = %d AND copy = %s", t.id, t.writer, class),
 		"{untouched}", fmt.Sprintf("(totalled = resolved AND %s = %d AND EXISTS (SELECT FROM %s) = (total <> 0)) IS TRUE", files, t.files, name),
-		"{weight}", "coalesce(commit_timestamp, 0) + 1",
+		"{bytes}", "(SELECT coalesce(sum(pg_table_size(oid)), 0) FROM pg_class WHERE oid IN " + parts + ")",
+		"{weight}", "(hash_array_extended(ARRAY[key, value], coalesce(commit_timestamp, 0)) & 4611686018427387903) + 1",
 	})...).Replace(statement)
 }
 
@@ -104,6 +108,9 @@ func (t *table) Open(ctx context.Context, _ region.Timestamp, owns func() error)
 		}
 	}
 	t.filled = 0
+	var auditing context.Context
+	auditing, t.endAudit = context.WithCancel(ctx)
+	go t.audit.run(auditing, *t.session, t.fill(stillAddsUp))
 	if err := owns(); err != nil {
 		return err
 	}
@@ -130,11 +137,13 @@ func (t *table) setStage(ctx context.Context) (err error) {
 // checkRows refuses a table whose rows are not those that its sinks left.
 func (t *table) checkRows(ctx context.Context) error {
 	var same bool
-	if err := t.session.ask(ctx, t.fill(addUp), &same, &t.files); err != nil {
+	var bytes int64
+	if err := t.session.ask(ctx, t.fill(addUp), &same, &t.files, &bytes); err != nil {
 		return t.explain(err)
 	} else if !same {
 		return t.rowsDiffer()
 	}
+	t.audit.read(bytes)
 	return nil
 }
 
@@ -165,6 +174,9 @@ func (t *table) Sync(ctx context.Context, resolved region.Timestamp) error {
 	if resolved <= t.resolved {
 		return nil
 	}
+	if differed := t.audit.differs.Swap(false); differed {
+		t.files = 0
+	}
 	commit := func(replacing string) error {
 		return t.stage.commit(ctx, t.session, t.resolved, resolved, func(words ...string) string {
 			return "DO " + literal(t.fill(advance, append(words, "{from}", fmt.Sprint(uint64(t.resolved)), "{to}", fmt.Sprint(uint64(resolved)),
@@ -182,6 +194,9 @@ func (t *table) Sync(ctx context.Context, resolved region.Timestamp) error {
 }
 
 func (t *table) Close() {
+	if t.endAudit != nil {
+		t.endAudit()
+	}
 	if t.stuck < stuckRuns && t.stuckAt != t.resolved {
 		t.stuck, t.stuckAt = 0, t.resolved
 	}

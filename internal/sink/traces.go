@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 
@@ -18,7 +17,7 @@ import (
 
 // traces are what sinks have left in a partition.
 type traces struct {
-	// marker and change are the last under the subscription's name, or nil. A marker that was aborted does not count.
+	// marker and change are the last under the subscription's name, or nil. An aborted marker counts, since it is as true, and some readers get it.
 	marker, change *kgo.Record
 	// writers has the name of each subscription whose records were read.
 	writers map[string]writer
@@ -27,16 +26,6 @@ type traces struct {
 
 	// stamps has the last offset at which each was read on one of the subscription's records.
 	stamps map[string]int64
-
-	// markers are the subscription's that were read, and endings the transactions'.
-	markers []*kgo.Record
-	endings []ending
-}
-
-// ending is the record that commits or aborts a producer's transaction.
-type ending struct {
-	producer, offset int64
-	aborts           bool
 }
 
 // writer is what one subscription has left in a partition.
@@ -136,54 +125,26 @@ func (p partition) search(ctx context.Context, start, end int64) (traces, error)
 			// Compaction leaves the first offset as it is.
 			found.cut, at = found.cut || int64(len(records)) < next-at, next
 		}
-		found.judgeMarkers()
 	}
 	return found, nil
 }
 
-func (t *traces) judgeMarkers() {
-	for _, marker := range t.markers {
-		if !t.endingOf(marker).aborts && (t.marker == nil || marker.Offset > t.marker.Offset) {
-			t.marker = marker
-		}
-	}
-	t.markers = nil
-}
-
-// endingOf returns the first of the record's producer after it. If none was read, its offset is the highest.
-func (t *traces) endingOf(record *kgo.Record) ending {
-	first := ending{offset: math.MaxInt64}
-	for _, e := range t.endings {
-		if e.producer == record.ProducerID && e.offset > record.Offset && e.offset < first.offset {
-			first = e
-		}
-	}
-	return first
-}
-
 func (t *traces) note(record *kgo.Record, subscription []byte) {
-	if record.Attrs.IsControl() {
-		const abortKey = "\x00\x00\x00\x00"
-		t.endings = append(t.endings, ending{record.ProducerID, record.Offset, string(record.Key) == abortKey})
+	isMarker, name := header(record, resolvedHeader) != "", header(record, subscriptionHeader)
+	if !isMarker && header(record, timestampHeader) == "" {
 		return
 	}
-	named, isMarker := bytes.CutPrefix(record.Key, []byte(resolvedKey))
-	name := string(named)
-	if !isMarker && header(record, resolvedHeader) != "" {
-		name, isMarker = header(record, subscriptionHeader), true
-	} else if !isMarker {
-		if header(record, timestampHeader) == "" {
-			return
-		}
-		name = header(record, subscriptionHeader)
+	// The first sinks named their subscription only in a marker's key.
+	if named, has := bytes.CutPrefix(record.Key, []byte(resolvedKey)); isMarker && has {
+		name = string(named)
 	}
 	own := name == string(subscription)
 	if stamp := header(record, restoredHeader); own {
 		t.stamps[stamp] = max(t.stamps[stamp], record.Offset)
 	}
-	if own && isMarker {
-		t.markers = append(t.markers, record)
-	} else if own && (t.change == nil || record.Offset > t.change.Offset) {
+	if own && isMarker && (t.marker == nil || record.Offset > t.marker.Offset) {
+		t.marker = record
+	} else if own && !isMarker && (t.change == nil || record.Offset > t.change.Offset) {
 		t.change = record
 	}
 	w := t.writers[name]

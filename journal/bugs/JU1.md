@@ -13,3 +13,18 @@
 **Test.** `TestThirdPartyTableWhoseRowsWereChangedIsRefused`, `TestThirdPartyTableIsTakenAsFilledOnlyWithRowsAndAtItsCheckpoint`, and the emptied cells of `TestThirdPartyATableThroughEveryEvent`.
 
 **What failed.** A table of v0.8.0 has no total, so it is believed as it is found the first time.
+No fix can do better: that release left nothing but a timestamp, and the history that led to it may be gone. The same holds for its folders, buckets and topics, whose last marker a crash leaves behind the checkpoint too.
+
+## Rows that change under a running sink
+
+They were found only at its next start, and a changed value never, since the total had only timestamps. It now has a hash of each whole row, and the sink adds it up again over a second connection, in one snapshot with the total. It rests for a second for each MiB of the table, and for 10 s at least.
+
+| Option | Verdict |
+|---|---|
+| A trigger that notes any other writer | Exact and at once. But it needs the table's owner, misses writes to a partition, and would count a sink of v0.8.0 |
+| PostgreSQL's counts of rows written | They take in aborted merges, and a closed connection's arrive late. A poor link would then have the table read at each connection |
+| Rest for a hundred times as long as a reading took | Built first. One reading that waited for a lock put the next off for days |
+
+**Cost.** A start now reads long values too, and each merge reads the value that it replaces. The table differs from the range until the next audit, which for 100 GiB is a day.
+
+**Test.** `TestThirdPartyTableWhoseValueIsChangedUnderItsSinkStopsThat`.

@@ -8,7 +8,7 @@
 
 **Fix.** A restored cluster's sink leaves its ID at the destination, and only that cluster and its own restores go on there. A second restore of the same backup needs `--after`. The manual says to start no sink in a trial.
 
-**Cost.** The live sink must then start afresh: a trial cannot be told from a true restore, so it is not the one that is refused. A webhook cannot be asked.
+**Cost.** The live sink must then start afresh: a trial cannot be told from a true restore, so it is not the one that is refused. A webhook cannot be asked, so there it is [the restored cluster's sink that is refused](GR1.md).
 
 **Test.** `TestOnlyAClusterAndItsRestoresGoOnWhereItHasWritten`, `TestThirdPartyDestinationThatATrialHasWrittenIsRefused`.
 

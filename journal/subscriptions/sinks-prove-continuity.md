@@ -43,7 +43,7 @@ These were weighed by argument. Only the last was built.
 
 - The first sum had only the partitions that a run had written, which proved almost nothing for a group's part. It is now read from the brokers, with their leaders' epochs, so that a deposed leader cannot report a loss.
 - The sum alone let one partition's loss pass ([NS2](../bugs/NS2.md)), and so did the guards that were added to it. [Trails](kafka-trails.md) replaced them all.
-- The search for the last marker took aborted ones, so a sink that had noticed a loss could have hidden it from the next.
+- The search for the last marker took aborted ones, so a sink that had noticed a loss could have hidden it from the next. Passing over them had [its own fault](../bugs/GR4.md), and now none is written behind a loss.
 - The table of events found that a sink with another `--format` showed a webhook a new ID before it was refused.
 
 ## Cost

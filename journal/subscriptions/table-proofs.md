@@ -10,13 +10,11 @@ Each failed in a case of a model acting as a tester. Nothing bounded a wait eith
 | Question | Ships | Not built, and why |
 |---|---|---|
 | Were the rows merged? | Count those staged, and the writes made against those due | `MERGE` reports one number in PostgreSQL 15, and cannot say which deletes were due |
-| Has something else changed the table? | A total of the rows' timestamps, added up at each start, and again if the table's files change or it becomes empty | A count misses rows that were put back. A scan at each connection would never end over a poor link. A trigger needs the table's owner |
+| Has something else changed the table? | A total of the rows' hashes, added up at each start, [from time to time beside the merges](../bugs/JU1.md#rows-that-change-under-a-running-sink), and again if the table's files change or it becomes empty | A count misses rows that were put back. A scan at each connection would never end over a poor link. A trigger needs the table's owner |
 | Linear time | Look every key up first, then write by `ctid` | With sequential scans off, the planner can still read a whole index for each row |
 | Settings | Set in each transaction | A session's would leak through a pooler |
 | Silence | Ask over a second connection, and double the wait after each failure | A plain limit ends long merges |
 | Connections that keep breaking | An unlogged table, only after two runs that got nowhere | Always using one: truncating it would wait for every `pg_dump`, and dropping it would fail one |
-
-Rows that another program changes under a running sink are found at its next start, unless that empties or rewrites the table. A value that is changed without its timestamp is never found.
 
 ## Cost
 
