@@ -10,4 +10,4 @@
 
 **Cost.** A reader needs both.
 
-**Test.** `TestDebeziumsEventsAddUpAndKeepText` has the field on plain text too.
+**Test.** Only the manual changed. `TestDebeziumsEventsAddUpAndKeepText` has the new rule.

@@ -6,6 +6,5 @@
 |---|---|---|
 | NF1 | With `--memory 512MiB`, a region moves during a transaction of 6,000 keys of 16 KiB, or 550,000 of 128 bytes. Its feed never goes on, and the status blames a healthy store | `attaching.attach` cuts two pieces for each open write, which count as regions. Once the store is overdrawn no cut is made, so the rest keeps the giver's holds. `tidy` joins pieces only below the lowest hold, which is one of those |
 | NF2 | 32 stores each open 750 keys of 16 KiB, and the server takes 601 to 652 MiB of 512 | The bounds that `captureReserve` stands for add up to more than it: holds, kept events, answers, the pieces' overdraft and the relay's queues. Kept events are counted by length, not capacity |
-| NF3 | `subscription create --parts 64` is refused on a map with borders of 16 KiB | A save is a command of at most 1 MiB, which docs/limits.md does not say |
 
-The cases are in `test/known/measured/feeds`.
+[NF3](NF3-parts.md) is fixed. The cases are in `test/known/measured/feeds`.

@@ -33,10 +33,16 @@ type beside struct {
 	repair quarryv1.RepairServiceClient
 }
 
-func restoreBeside(t *testing.T, flags ...string) *beside {
+// restoreBeside makes each flag after the backup, which may be long in coming.
+func restoreBeside(t *testing.T, makeFlags ...func() string) *beside {
 	t.Parallel()
 	old := startOld(t, harness.Alone)
-	c := harness.Restored(t, backup(old), flags...)
+	file := backup(old)
+	var flags []string
+	for _, makeFlag := range makeFlags {
+		flags = append(flags, makeFlag())
+	}
+	c := harness.Restored(t, file, flags...)
 	b := &beside{Rig: c, old: old.Replicas[0], oldID: idOf(old)}
 	b.connect()
 	return b
@@ -162,7 +168,7 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 		})
 	})
 	t.Run("a time floor", func(t *testing.T) {
-		b := restoreBeside(t, harness.Vouched())
+		b := restoreBeside(t, harness.Vouched)
 		require.False(t, isOpen(b.Rig))
 		b.AwaitAdvice("Stop those for good")
 		b.Refuses("still runs at "+b.old.Addr, "survey", "--unrelated", b.old.Addr)
