@@ -29,7 +29,7 @@ type engine struct {
 
 func openEngine(dir string) (e *engine, err error) {
 	e = &engine{aroundWrite: func(bool) error { return nil }}
-	if err := e.openFolder(dir); err != nil {
+	if err := e.openFolder(dir, saveCount{[]byte(savesKey), binary.BigEndian.Uint64}); err != nil {
 		return nil, err
 	}
 	e.saves, err = e.Saves()

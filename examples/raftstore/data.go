@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"sync"
 
@@ -20,10 +21,16 @@ type data struct {
 
 func openData(dir string) (*data, error) {
 	d := new(data)
-	return d, d.openFolder(dir)
+	return d, d.openFolder(dir, saveCount{[]byte{folderPrefix}, savesOf})
 }
 
-// saveRoll may come before the store is open.
+func savesOf(record []byte) uint64 {
+	var folder struct{ Mark region.Mark }
+	_ = json.Unmarshal(record, &folder) // The kit refuses a damaged one.
+	return folder.Mark.Saves
+}
+
+// saveRoll may come before the store is open, but only once the cluster has judged the folder.
 func (d *data) saveRoll(roll []byte) error {
 	if err := d.allowWrites(); err != nil {
 		return err

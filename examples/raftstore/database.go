@@ -32,7 +32,7 @@ type database struct {
 	baton    baton
 }
 
-func (d *database) openFolder(dir string) error {
+func (d *database) openFolder(dir string, saves saveCount) error {
 	files, _ := os.ReadDir(dir)
 	used := slices.ContainsFunc(files, func(f os.DirEntry) bool { return filepath.Ext(f.Name()) == ".log" || filepath.Ext(f.Name()) == ".sst" })
 	d.dir, d.allowWrites = dir, func() error { return nil }
@@ -40,7 +40,11 @@ func (d *database) openFolder(dir string) error {
 		return err
 	}
 	d.allowWrites = sync.OnceValue(d.reopen)
-	if err := d.findBaton(); err != nil {
+	err := d.findBaton()
+	if err == nil && d.baton == 0 {
+		err = d.checkOldLogs(saves)
+	}
+	if err != nil {
 		return errors.Join(err, d.close())
 	}
 	return nil

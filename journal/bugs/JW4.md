@@ -10,6 +10,16 @@
 
 **Cost.** Each of Pebble's batches has two more small keys, and a start reads its logs twice. A single-copy store's incomplete folder cannot be used for what it still has.
 
-**What is left.** node and raftstore name the kind of file, since nothing has recorded a missing log's number. They see a missing log only among those written since the upgrade.
+**What is left.** node and raftstore name the kind of file, since nothing has recorded a missing log's number.
 
 **Tests.** The subtest `files` of all three examples, with `hashistore-make-a-missing-log` and `node-9-skip-a-missing-log`; `TestACopyThatLacksAFileIsRefusedByItsName`.
+
+## Folders of v0.8.0
+
+Their batches have no such keys, so node and raftstore still served from one that lacked a log. But each save has always set one key to a count. So such a folder is opened a second time with its logs hidden, and the logs must have every count from there to the last.
+
+Pebble's own sequence numbers were read up first, and rejected: after each start its manifest names a first log that never existed, and the last number there can be a later compaction's. Either would have refused sound folders.
+
+**Cost.** One more reading of the logs, at the first start after the upgrade. A log of such a folder that has no save is not missed: in node it has only discards, and in raftstore only entries that were applied long after they were appended.
+
+**Test.** `TestAFolderOfTheLastReleaseThatLacksALogIsRefused`, of both.

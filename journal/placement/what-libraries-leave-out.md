@@ -27,6 +27,7 @@ They now say what a store must do whatever its library does, and the suite makes
 | A list of files beside Pebble | It must follow the renaming of logs, costs syncs while writes wait, and is wrong after an older program has run |
 | Sequence numbers in Pebble's logs | It would cover old folders too. But a missing first log shows only in the manifest, whose format is internal |
 | Each batch deletes the key that the one before set | Built. A gap leaves a key behind |
+| The count of saves, in each of Pebble's logs | Built, for [old folders](../bugs/JW4.md#folders-of-v080). It misses a log with no save |
 | hashistore: a count in each log | A second transaction for each write |
 | hashistore: bbolt's own count, in the kit's record | Built |
 
