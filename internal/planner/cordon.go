@@ -16,6 +16,8 @@ import (
 // noticeTime is how long a leader may take to count a silent peer as lagging.
 const noticeTime = 2 * time.Second
 
+const nextHeartbeats = "the next heartbeats of its regions"
+
 // AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
 // regions of three peers or more has a healthy majority elsewhere. The map may be late, so those regions' leaders and their
 // other peers must bear it out, in reports that were made at least noticeTime after the call began. It may be wrong too, so the store
@@ -29,7 +31,7 @@ func AwaitCordon(ctx context.Context, c *client.Client, store uint64, trustMap b
 func newCordonWait(store uint64, trustMap bool) *cordonWait {
 	return &cordonWait{
 		store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime),
-		heard: map[uint64]time.Time{}, words: map[uint64]int{}, began: map[uint64]int64{}, freshAfter: map[uint64]int64{},
+		heard: map[uint64]time.Time{}, words: map[uint64]int{}, began: map[uint64]int64{}, freshAfter: map[uint64]int64{}, unsure: map[uint64]int64{},
 	}
 }
 
@@ -49,6 +51,10 @@ type cordonWait struct {
 	// from before that, a time after which whatever the map has heard from it was made later.
 	noticedAt  uint64
 	freshAfter map[uint64]int64
+	// unsure has the last heartbeat that was counted of each leader which does not say what it has on its way. repeated
+	// says that each has been asked for later ones.
+	unsure   map[uint64]int64
+	repeated bool
 	// underWay has, by region, the orders whose present step can no longer be held back.
 	underWay map[uint64]*client.Order
 	// readySince is a position from which every look has found the map to allow the stop, or 0.
@@ -90,6 +96,9 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		// Only a scan of everything shows the gaps.
 		_, awaited, err = w.scan(ctx, c, region.Filter{})
 	}
+	if err == nil && awaited == "" && !w.repeated {
+		awaited = w.awaitRepeats()
+	}
 	if err != nil || awaited != "" {
 		w.readySince = 0
 		return awaited, err
@@ -102,6 +111,15 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		w.readySince = now.Position
 	}
 	return w.awaitedOfMap(ctx, c)
+}
+
+// awaitRepeats has the heartbeats of unsure leaders count for nothing so far, since they may have come out of a backlog.
+func (w *cordonWait) awaitRepeats() (awaited string) {
+	w.repeated = true
+	for leader, heard := range w.unsure {
+		w.began[leader], awaited = heard, nextHeartbeats
+	}
+	return awaited
 }
 
 // awaitedOfMap says what is needed before the map can be believed, which a wrong report may have left without a gap.
@@ -200,7 +218,10 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 		return fmt.Sprintf("store %d's earlier heartbeats to arrive", span.Leader)
 	}
 	if !w.counting || span.HeardMillis <= max(w.began[span.Leader], w.freshAfter[span.Leader]) {
-		return "the next heartbeats of its regions"
+		return nextHeartbeats
+	}
+	if w.byID[span.Leader].ReportsAfter == 0 {
+		w.unsure[span.Leader] = max(w.unsure[span.Leader], span.HeardMillis)
 	}
 	if o := w.underWay[span.ID]; o != nil && o.Step().Kind == client.RemovePeer && slices.Contains(left, o.Step().Store) && 2*(len(left)-1) <= len(span.Peers)-1 {
 		return fmt.Sprintf("order %d, which drops a peer that region %d would need, to end or be cancelled", o.ID, span.ID)

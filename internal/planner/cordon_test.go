@@ -171,6 +171,30 @@ func TestACordonWaitsForALeadersWordOnAPeerThatHasJustLostIt(t *testing.T) {
 	}), "another peer is silent or lagging")
 }
 
+// The leader does not say what it has on its way. Its first heartbeat in the wait was made before it lost a peer.
+func TestACordonNeedsTwoHeartbeatsOfALeaderThatMayHaveABacklog(t *testing.T) {
+	k := newTrio(t)
+	k.regions[0].Leader, k.regions[0].Peers, k.regions[0].Term, k.regions[0].Epoch.ConfVer = 4, []uint64{2, 3, 4}, 1, 1
+	k.hold(k.regions...)
+	k.speakFor(4, func() uint64 { return 0 })
+	require.NoError(t, k.announce(k.regions...))
+	require.NoError(t, k.client.CordonStore(t.Context(), 3))
+	w := newCordonWait(3, true)
+	awaits := func(what string) {
+		for awaited := ""; !w.counting || !w.hasSpoken(2) || !w.hasSpoken(4) || !strings.Contains(awaited, what); pause(t.Context(), round) {
+			var err error
+			awaited, err = w.look(t.Context(), k.client)
+			require.True(t, err != nil || awaited != "", "the store is said to be ready")
+		}
+	}
+	awaits("next heartbeats")
+	require.NoError(t, k.announce(k.regions...))
+	awaits("next heartbeats")
+	k.regions[0].Roles = &region.Roles{Lagging: []uint64{2}}
+	require.NoError(t, k.announce(k.regions...))
+	awaits("lagging")
+}
+
 func TestACordonGivesLeadersTimeToNoticeALostPeer(t *testing.T) {
 	k := newTrio(t)
 	k.beat()

@@ -11,7 +11,7 @@ const stillAddsUp = `SELECT total = (SELECT coalesce(sum({weight}), 0) FROM {cop
 
 const (
 	// auditBytes is how much of a table audits may read each second, on average.
-	auditBytes = 1 << 20
+	auditBytes     = 1 << 20
 	leastAuditRest = 10 * time.Second
 )
 

@@ -36,3 +36,16 @@ What stays is a leader that says what is not so, or a forged report ([LF1](LF1.m
 A model acting as a tester then found that a store's position outlived its process, so a leader whose new one calls no `RunStore` held every cordon up. A new process now clears it: `TestAStoresNewProcessHasSaidNothingOfItsReports`.
 
 It also showed that a store whose Reporter belongs to another Client than its `RunStore` claimed to have nothing on its way. Such a client now gives no position, so that store is taken as one of v0.8.0 is. **That much is still open,** with a case in `test/known`.
+
+## A leader that gives no position
+
+It now needs two heartbeats of each region, the second after every first has been seen. One backlog that clears in a burst can no longer mislead, nor a lateness of less than the heartbeats' period and 2 s.
+That adds one such period to each cordon among stores of v0.8.0. `TestACordonNeedsTwoHeartbeatsOfALeaderThatMayHaveABacklog` shows it.
+
+No number of heartbeats is a proof, since they carry no time: the case in `test/known` sends old ones for as long as it is asked.
+
+| Option | Why not |
+|---|---|
+| Refuse without `--trust-map` | Every cordon of the upgrade would need it, and so do without the store's own check of the map |
+| Order the leader to do something that shows in a report | Such a report goes ahead of the heartbeats that wait |
+| Have `RunStore` look at the Reporters of other clients | Only within one process, where the simulator has 600 |
