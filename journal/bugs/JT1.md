@@ -10,6 +10,9 @@
 
 **Test.** `TestATenantLeavesEachFeedServerMemoryForOthersThoughItComesThroughAnother`.
 
+**Catching up.** Permits went by connection, so a holder with 20 had 20 turns to another's one. Holders now take turns (`TestAHolderWithManyConnectionsCatchesUpNoFasterThanOneWithOne`).
+Each connection still gets a step without a permit four times a second, which keeps it alive.
+
 **Cost.** One tenant can have half of what a server's memory allows, and any other certificate fifteen sixteenths.
 
 **Reads** on a replica went by connection too, and [now go by holder](../requests/shares-of-reads.md): `TestATenantGainsNoTurnsByOpeningMoreConnections`.

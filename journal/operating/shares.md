@@ -26,4 +26,4 @@ One tenant took all of the feed servers' memory ([JT1](../bugs/JT1.md)) and all 
 | Permits, wide send buffers, pins and pages of history | Each is held for one write, or can be done without | Package `delivery` |
 | Lines about denials | Ten for each holder in 5 s | `TestEachServerLogsItsDenials` |
 
-Permits go by subscriber, so a tenant with many gets more turns. It slows the others, and shuts none out.
+Permits go to holders in turn, and then to each one's connections. Another feed server's connection is one holder's, and the holders behind it take turns within that.

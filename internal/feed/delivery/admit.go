@@ -179,3 +179,17 @@ func (s *Service) addSender(memory fairshare.Account, bytes int64) (remove func(
 		memory.Release(bytes)
 	}, nil
 }
+
+// shed calls giveBack, which must not wait, if the regions have taken memory that subscribers hold. Regions come first, since
+// every feed waits for them. Callers take turns, or a whole crowd would leave for a small debt.
+func (s *Service) shed(giveBack func()) (called bool) {
+	if s.sessions.Memory.Debt() == 0 {
+		return false
+	}
+	s.shedding.Lock()
+	defer s.shedding.Unlock()
+	if called = s.sessions.Memory.Debt() > 0; called {
+		giveBack()
+	}
+	return called
+}

@@ -38,7 +38,7 @@ type Service struct {
 	host     *hosted.Host
 
 	framedBuffers, grpcBuffers *sendBuffers
-	permits                    permits
+	permits                    *permits
 	passes                     passes
 	questions                  questions
 	early                      earlyRounds
@@ -47,6 +47,8 @@ type Service struct {
 	listing sync.Mutex
 
 	senderCount atomic.Int64
+	// shedding is held by whoever gives memory back to the regions.
+	shedding sync.Mutex
 	// grpcStreams counts the subscribers on each gRPC connection.
 	grpcMu      sync.Mutex
 	grpcStreams map[grpcConn]int

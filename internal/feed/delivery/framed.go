@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -54,8 +56,9 @@ func (s *Service) runFramed(ctx context.Context, conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	defer remove()
 	m := newMux(s, conn)
+	m.release = sync.OnceFunc(remove)
+	defer m.release()
 	m.Limits, m.Claimant = caller.Limits, caller.Claimant()
 	m.call = security.AttemptOf(ctx, security.OpSubscribe)
 	m.window = windowOn(conn)
@@ -83,6 +86,7 @@ type verdict struct {
 	on       *subscription
 	admitted reader
 	refused  error
+	claimant fairshare.Claimant
 }
 
 // readRequests admits subscribers, so that a crowd of new ones takes no time from the rounds. It waits
@@ -168,7 +172,7 @@ func (m *mux) open(ctx context.Context, frame wire.Frame) error {
 	m.submit(ctx, request{id: sub.id, opened: sub})
 	admit := func() {
 		admitted, err := m.server.admit(ctx, asked, &m.Sender, func() { m.wakeSubscription(sub) })
-		m.submit(ctx, request{id: sub.id, verdict: verdict{sub, admitted, err}})
+		m.submit(ctx, request{id: sub.id, verdict: verdict{sub, admitted, err, fairshare.Claimant(asked.GetClaimant())}})
 	}
 	switch memory, charge := m.server.sessions.Memory.Of(m.Claimant), int64(streamBytes+len(frame.Body)); {
 	case m.server.reached(asked):

@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,6 +41,9 @@ type grpcSubscription struct {
 	sender *session.Sender
 	stream grpc.ServerStream
 	window window
+	queue  *permitQueue
+	// release gives back all its memory.
+	release func()
 	// told is the last resolved timestamp sent, or the start.
 	told region.Timestamp
 	// sentAt is the time of the last message, and resumableAt of the last to carry a point to resume from.
@@ -53,6 +57,7 @@ func (s *Service) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.
 	if err != nil {
 		return err
 	}
+	remove = sync.OnceFunc(remove)
 	defer remove()
 	if err := s.check(ctx, request); err != nil {
 		return err
@@ -62,11 +67,17 @@ func (s *Service) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.
 	if err != nil {
 		return err
 	}
-	defer sub.Dismiss()
+	dismiss := sync.OnceFunc(sub.Dismiss)
+	defer dismiss()
 	if err := stream.Send(firstResponse(request)); err != nil {
 		return err
 	}
 	g := &grpcSubscription{Proxy: sub, server: s, sender: from, stream: stream, window: windowOn(port.ConnOf(ctx)), told: region.Timestamp(request.GetAfter()), sentAt: time.Now()}
+	g.queue, g.release = s.permits.join(from.Claimant), func() {
+		dismiss()
+		remove()
+	}
+	defer g.queue.leave()
 	err = g.run(ctx, wakeup)
 	// No refusal can be told within a message, so only a closed connection says to try again. A call that the client
 	// has ended needs neither.
@@ -149,6 +160,9 @@ func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) erro
 
 // step sends the next message or part, if there is one, and waits until gRPC has written it.
 func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
+	if !g.InChange() && g.server.shed(g.release) {
+		return false, session.ErrFull
+	}
 	permit := g.awaitPermit(ctx)
 	buffers := g.server.grpcBuffers
 	buf := buffers.borrow()
@@ -187,7 +201,9 @@ func (g *grpcSubscription) awaitPermit(ctx context.Context) permit {
 		return permit{}
 	}
 	select {
-	case <-g.server.permits:
+	case <-g.queue.free:
+		return permit{g.server.permits}
+	case <-g.queue.turn:
 		return permit{g.server.permits}
 	case <-time.After(patience):
 	case <-ctx.Done():

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -44,6 +47,8 @@ type mux struct {
 	server   *Service
 	conn     net.Conn
 	requests chan request
+	// release gives back the connection's own memory, and may be called again.
+	release func()
 	// reading is the goroutines that send requests.
 	reading sync.WaitGroup
 	pace    pacer
@@ -56,8 +61,9 @@ type mux struct {
 	byStart *btree.BTreeG[*subscription]
 	due     []*subscription
 	// Subscriptions with more to send wait in backlog, or in behind if they need one of the server's permits.
-	backlog, behind []*subscription
-	permit          permit
+	backlog []*subscription
+	behind  rotation
+	permit  permit
 
 	// buf is borrowed while there is something to write. err is the first failure to.
 	buf *[]byte
@@ -76,9 +82,10 @@ type mux struct {
 type subscription struct {
 	reader
 	// direct is the reader, if that is a subscriber. start is its first key.
-	direct *session.Subscriber
-	start  []byte
-	id     uint32
+	direct   *session.Subscriber
+	start    []byte
+	id       uint32
+	claimant fairshare.Claimant
 	// least is the credit that it started with.
 	credit, least int64
 	// spent is the credit used since the last keep-alive.
@@ -97,8 +104,8 @@ func newMux(s *Service, conn net.Conn) *mux {
 	}
 	return &mux{
 		Sender: session.Sender{Address: conn.RemoteAddr().String()}, server: s, conn: conn, pace: pacer{moment: rand.Float64()},
-		requests: make(chan request, queuedRequests),
-		byID:     map[uint32]*subscription{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: wake.NewSignal(),
+		requests: make(chan request, queuedRequests), release: func() {},
+		byID: map[uint32]*subscription{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: wake.NewSignal(),
 	}
 }
 
@@ -112,11 +119,13 @@ var ready = func() <-chan struct{} {
 func (m *mux) run(ctx context.Context) error {
 	due := time.NewTimer(time.Microsecond)
 	defer due.Stop()
+	queue := m.server.permits.join(m.Claimant)
+	defer queue.leave()
 	var early <-chan struct{}
 	for m.err == nil {
-		var next, permits <-chan struct{}
-		if len(m.behind) > 0 {
-			permits = m.server.permits
+		var next, permits, turn <-chan struct{}
+		if !m.behind.empty() {
+			permits, turn = queue.free, queue.turn
 		}
 		if len(m.backlog) > 0 {
 			next = ready
@@ -139,6 +148,9 @@ func (m *mux) run(ctx context.Context) error {
 		case <-permits:
 			m.permit = permit{m.server.permits}
 			m.catchUp()
+		case <-turn:
+			m.permit = permit{m.server.permits}
+			m.catchUp()
 		case <-ctx.Done():
 			return errStopping
 		}
@@ -153,10 +165,27 @@ func (m *mux) pacedRound() (early <-chan struct{}) {
 		m.err = source.ErrGivingWay
 		return nil
 	}
+	m.payDebt()
 	m.written, m.roundAt, early = 0, time.Now(), m.server.nextEarly(&m.pace)
 	m.round()
 	m.flush()
 	return early
+}
+
+// payDebt sends subscribers away for the regions' sake, the newest first, and in the end the connection.
+func (m *mux) payDebt() {
+	if m.server.sessions.Memory.Debt() == 0 {
+		return
+	}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(m.byID))) {
+		if !m.server.shed(func() { m.remove(m.byID[id]) }) {
+			return
+		}
+		m.refuse(id, session.ErrFull)
+	}
+	if m.server.shed(m.release) {
+		m.err = cmp.Or(m.err, session.ErrFull)
+	}
 }
 
 func (m *mux) period() time.Duration {
@@ -170,8 +199,8 @@ func (m *mux) period() time.Duration {
 
 // catchUp serves the subscriptions that are behind, up to one write or stepsPerPermit, and gives the permit back.
 func (m *mux) catchUp() {
-	for steps, before := 0, m.written; steps < stepsPerPermit && len(m.behind) > 0 && m.written == before; steps++ {
-		m.step(dequeue(&m.behind), time.Now())
+	for steps, before := 0, m.written; steps < stepsPerPermit && !m.behind.empty() && m.written == before; steps++ {
+		m.step(m.behind.take(), time.Now())
 	}
 	m.permit.end()
 }
@@ -197,7 +226,7 @@ func (m *mux) handle(r request) {
 		m.remove(sub)
 		m.refuse(r.id, r.refused)
 	case r.admitted != nil:
-		sub.reader = r.admitted
+		sub.reader, sub.claimant = r.admitted, r.claimant
 		if sub.direct, _ = r.admitted.(*session.Subscriber); sub.direct != nil {
 			sub.start, m.peer = sub.direct.Keys().Start, sub.direct.Proxied
 		}
@@ -234,7 +263,7 @@ func (m *mux) enqueue(sub *subscription) {
 		return
 	case sub.inBacklog:
 	case sub.CatchingUp():
-		m.behind = append(m.behind, sub)
+		m.behind.add(sub)
 	default:
 		m.backlog = append(m.backlog, sub)
 	}

@@ -26,12 +26,12 @@ func (b *bench) appendMegabyte() {
 
 // takePermits leaves the server none, as an endless crowd would, until giveBack is called.
 func (b *bench) takePermits() (giveBack func()) {
-	for range cap(b.permits) {
-		<-b.permits
+	for range cap(b.permits.free) {
+		<-b.permits.free
 	}
 	return func() {
-		for range cap(b.permits) {
-			b.permits <- struct{}{}
+		for range cap(b.permits.free) {
+			b.permits.passOn()
 		}
 	}
 }
@@ -108,7 +108,7 @@ func TestThoseWhoStallHoldNoPermit(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.appendMegabyte()
 		time.Sleep(time.Second)
-		for range cap(b.permits) {
+		for range cap(b.permits.free) {
 			b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, time.Hour)
 			b.subscribeFramed(t, &quarryv1.SubscribeRequest{After: logBase}, true)
 			time.Sleep(time.Millisecond)
