@@ -244,3 +244,26 @@ func TestALeaderThatIsWritingWhenItHearsOfAFenceLeadsAgainAtOnce(t *testing.T) {
 		require.True(t, leader.leads())
 	})
 }
+
+func TestARestartedFollowerThatCannotReachTheLeaderEndsOneTermOnly(t *testing.T) {
+	t.Parallel()
+	scenario(t, 5, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		restarted := followers[0]
+		restarted.kill()
+		restarted.start()
+		w.await("the next term", func() bool { return restarted.status().Phase == core.CatchingUp })
+		w.network.hold = func(m core.Message, _ func()) bool {
+			now := w.findLeader()
+			return now != nil && (m.From == now.id && m.To == restarted.id || m.From == restarted.id && m.To == now.id)
+		}
+		w.run(time.Second)
+		before := leader.status().Term
+		w.run(10 * time.Second)
+		require.False(t, restarted.serving())
+		require.Equal(t, before, leader.status().Term)
+
+		w.network.hold = nil
+		w.converge(w.replicas...)
+	})
+}
