@@ -37,6 +37,9 @@ type replicas struct {
 	// named says when each address was last listed as a member, and lastNamed when any was.
 	named     map[string]time.Time
 	lastNamed time.Time
+	// served is the last status of a replica that served, which came at servedAt.
+	served   *quarryv1.StatusResponse
+	servedAt time.Time
 	// revocations are by cluster.
 	revocations map[uint64]*security.RevocationReader
 }
@@ -58,6 +61,7 @@ func (r *replicas) start(ctx context.Context) (wait func()) {
 	for _, address := range r.config.Endpoints {
 		r.name(ctx, address)
 	}
+	r.running.Go(func() { r.search(ctx) })
 	return r.running.Wait
 }
 
@@ -137,6 +141,9 @@ func (r *replicas) readRevocations(ctx context.Context, l *link, status *quarryv
 func (r *replicas) learn(ctx context.Context, l *link, status *quarryv1.StatusResponse, knowsRevoked bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if status.GetServing() && status.GetLeader() != 0 {
+		r.served, r.servedAt = status, time.Now()
+	}
 	id, direct := replicaID{cluster: status.GetClusterId(), member: status.GetId()}, false
 	for _, member := range status.GetMembers() {
 		r.name(ctx, member.GetAddress())

@@ -13,9 +13,11 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"sync/atomic"
 
 	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/guide"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -78,6 +80,7 @@ func Listen(config Config) (*Server, error) {
 	listener.Handle(wire.GatewayProtocol, s.serve)
 	// A client that takes this for a replica is told what it is.
 	listener.Handle(wire.Protocol, s.serve)
+	listener.Handle(guide.Protocol, func(ctx context.Context, conn net.Conn) { guide.Serve(ctx, conn, s.replicas.members) })
 	return s, nil
 }
 

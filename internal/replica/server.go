@@ -202,6 +202,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
 	running.Go(func() { s.placeFeedShards(serving) })
+	running.Go(func() { s.keepGuides(serving) })
 	running.Go(func() { s.keepHeat(serving) })
 	running.Go(func() { s.takeCensuses(serving) })
 	running.Go(func() { s.surveyor.Run(serving) })

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +26,8 @@ const staleAfter = 10 * core.TickInterval
 type topology struct {
 	// describe returns the topology as it is now.
 	describe func() *quarryv1.StatusResponse
+	// guides is nil until they have been chosen.
+	guides atomic.Pointer[[]string]
 
 	mu sync.Mutex
 	// taken is when status was last found true.
@@ -48,6 +51,9 @@ func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
 		Behind: s.reads.Behind() || distant, Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
 		ClusterVersion: uint32(s.state.Version()), NewestVersion: uint32(state.Newest), LastRevocation: s.state.LastRevocation(),
+	}
+	if guides := s.topology.guides.Load(); guides != nil {
+		status.Guides = *guides
 	}
 	for _, m := range node.Members {
 		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Joining: m.Joining})

@@ -1,4 +1,4 @@
-# VF11: on a narrow link, `Scan` gives up on a page that is arriving
+# VF11: on a narrow link, `Scan` gave up on a page that is arriving
 
 **Found by** a model acting as a tester.
 
@@ -6,7 +6,10 @@
 
 **Cause.** Only whole answers count as signs of life. The ping behind the page runs out after 5 s, and the call can also be moved to another replica.
 
-**Open.** Counting the ping's time from the last bytes received brought one page of three. With `checkStall` counting from them too, the first case passed twice. But answers to pings then
-pass for progress, so only the parts of an unfinished answer may count. That form has not been tested.
+**What failed first.** Counting from the last bytes received, since answers to pings then pass for progress.
 
-**Test.** The known case.
+**Fix.** A connection notes when more of an unfinished answer comes. For 2 s after that it is not given up, and its scans and large lookups are neither moved nor timed out. The caller's own deadline still holds.
+
+**Cost.** A page that has begun to arrive from a replica on a narrow link is waited for, though another replica would be quicker.
+
+**Test.** `TestAScanWaitsForAPageThatIsArriving`.

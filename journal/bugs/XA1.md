@@ -21,6 +21,14 @@
 A watcher that finished its backlog took the room again at once, so others never got a position. Now the one that has gone longest without a position claims what it needs, and the rest get only what is left over.
 `TestSlowWatchersTakeTurnsAtTheRoomForBacklogs` shows it. [ZC9](ZC9.md) replaced that claim with a queue.
 
-What is left is a watcher for which over 64 MiB change in every round. A whole state for it needs that much kept somewhere, so any bound on memory is such a threshold.
-Refusing it was rejected: it would resume from its last position and get the same first changes again, where now it gets them all.
-`go run ./test/known XA1` shows it.
+What was left is a watcher for which over 64 MiB change in every round. A whole state for it needs that much kept somewhere, so any bound on memory is such a threshold.
+
+## A watch that cannot catch up says so
+
+That watcher got changes and no position for good, so a Go program saw nothing at all, which broke P12. A retryable refusal had been rejected, since it would resume and get the same changes again.
+
+**Fix.** A watcher that lacks too much is measured each time that it has been sent about that much. If it twice in a row has not gained a tenth, the watch ends with `ErrExpired`, which is not retried. Watches of changes only go on, since they apply what comes.
+
+**Cost.** Such a watch ends, where it might have caught up once the changes eased.
+
+**Tests.** `TestAWatchThatCannotReachAWholeStateSaysSo` and `TestAWatcherThatGainsOrMeetsOneBurstIsNotEnded`. The known case asked for a position, which no bounded memory can give. On real processes it now gets the error.

@@ -41,7 +41,7 @@ var (
 	ErrDenied error = refusal.Denied
 	// ErrNotFound means that the region or subscription asked for does not exist.
 	ErrNotFound error = refusal.NotFound
-	// ErrExpired means that a timestamp is before the retention point.
+	// ErrExpired means that a timestamp is before the retention point, or that a watch of the map cannot catch up.
 	ErrExpired error = refusal.Expired
 	// ErrFenced means that another process has taken over the caller's subscription or store.
 	ErrFenced error = refusal.Fenced

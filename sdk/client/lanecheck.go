@@ -55,6 +55,9 @@ func (l *lane) check() {
 // then prefers another. A frozen process keeps its connections open, and so does one that is only slow: the pool tells them apart.
 func (l *lane) checkStall(oldest *call, now time.Time) {
 	conn, quiet := oldest.on, now.Sub(oldest.sentAt)
+	if l.isReceiving(oldest) {
+		l.heardOn, l.heardAt = conn, now
+	}
 	if conn == l.heardOn {
 		quiet = min(quiet, now.Sub(l.heardAt))
 	}
@@ -89,6 +92,11 @@ func (l *lane) checkStall(oldest *call, now time.Time) {
 	}
 }
 
+// isReceiving reports whether a call's long answer is arriving, or one before it. It is then neither moved nor timed out.
+func (l *lane) isReceiving(c *call) bool {
+	return l.apart && l.audience == anyReplica && c.on != nil && c.on.Receiving()
+}
+
 // expire ends the calls that are cancelled or late. One that has been sent keeps its room until it is answered.
 func (l *lane) expire(now time.Time) {
 	// Calls that are due close together are ended together, since each check looks at them all.
@@ -96,11 +104,11 @@ func (l *lane) expire(now time.Time) {
 	over := func(c *call) bool {
 		switch {
 		case c.done == nil:
-		case c.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline):
+		case c.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline) && !l.isReceiving(c):
 			l.fail(c, tooLate(c.ctx, l.failure))
 		case l.short && c.on == nil && !l.crowdedSince.IsZero() && min(now.Sub(c.began), now.Sub(l.crowdedSince)) > longestQueue:
 			l.fail(c, errLongQueue)
-		case !c.deadline.IsZero():
+		case now.Before(c.deadline):
 			l.checkBy(now.Add(max(c.deadline.Sub(now), grain)), now)
 		}
 		return c.done == nil

@@ -19,7 +19,7 @@ import (
 // healthy one responds five times a second.
 const watchPatience = 500 * time.Millisecond
 
-var errWatchOnLeader = refusal.Unavailable.Because("the replica leads, and a follower can take the watch")
+var errWatchMoves = refusal.Unavailable.Because("the replica leads or is slow, and another can take the watch")
 
 // MapWatch says where a watch of the map starts.
 type MapWatch struct {
@@ -54,7 +54,8 @@ type MapUpdate struct {
 
 // WatchMap calls apply with each change of a region's range, epoch, leader, peers or roles, until ctx ends
 // or apply fails. It moves to another replica by itself. If apply is slow it gets current state,
-// with what it missed coalesced. The update is apply's to keep.
+// with what it missed coalesced. The update is apply's to keep. Unless the watch has ChangesOnly, it ends with ErrExpired if the
+// map changes so much faster than it is received that no whole state can be reached.
 func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpdate) error) error {
 	following, stop := context.WithCancel(ctx)
 	updates := newMapUpdates(from.After)
@@ -105,7 +106,7 @@ func (c *Client) followMap(ctx context.Context, from MapWatch, updates *mapUpdat
 				from.After, from.Recovery = update.Position, update.Recovery
 			}
 			if from.After > 0 && c.pool.look().spares(p.replica) {
-				return errWatchOnLeader
+				return errWatchMoves
 			}
 			p.waiting()
 		}

@@ -90,9 +90,9 @@ func (v *view) choice(who audience) *topology.Choice {
 	return &v.Reader
 }
 
-// spares reports whether a member leads, while another can take its reads.
+// spares reports whether a member leads or has proved slow, while another can take its reads.
 func (v *view) spares(member uint64) bool {
-	return v.Leader.Direct.ID == member && v.Reader.Err == nil && v.Reader.Direct.ID != member
+	return (v.Leader.Direct.ID == member || v.Reader.Shunned == member) && v.Reader.Err == nil && v.Reader.Direct.ID != member
 }
 
 func wayOf(target framed.Target) topology.Way {
@@ -199,6 +199,9 @@ func (p *pool) step(event func(now time.Time)) *view {
 	for _, target := range orders.Probes {
 		l := p.links[wayOf(target)]
 		go p.probe(l, target, l.ping)
+	}
+	if orders.Guide.Address != "" {
+		go p.askGuide(orders.Guide, orders.ClusterID)
 	}
 	if !orders.Next.IsZero() {
 		p.timer.Reset(orders.Next.Sub(now))

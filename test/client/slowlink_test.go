@@ -56,3 +56,22 @@ func TestASplitIsAnsweredThoughAPingBehindItIsLate(t *testing.T) {
 		require.Equal(t, region.Saved, <-verdicts)
 	}
 }
+
+// The page takes three times the timeout, so only a try that waits for it can succeed. One may fail if the machine stalls.
+func TestAScanWaitsForAPageThatIsArriving(t *testing.T) {
+	s := newStore(t, 1)
+	pieces := tiles(50)
+	for i := 1; i < len(pieces); i++ {
+		boundary := append([]byte(key(i)), make([]byte, 1<<10)...)
+		pieces[i-1].Range.End, pieces[i].Range.Start = boundary, boundary
+	}
+	s.save(pieces...)
+	link := slowLink(t, s.cluster.Endpoints[0], 32<<10)
+	require.Eventually(t, func() bool {
+		far, err := client.New(client.Config{Endpoints: []string{link}, OnlyEndpoints: true, Timeout: time.Second})
+		require.NoError(t, err)
+		defer far.Close()
+		page, err := far.ScanPage(t.Context(), region.Range{}, region.Filter{}, 0)
+		return err == nil && len(page.Spans) == len(pieces)
+	}, time.Minute, time.Millisecond)
+}

@@ -28,6 +28,7 @@ import (
 	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/accept"
+	"quarry.example/quarry/internal/transport/guide"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
@@ -59,6 +60,8 @@ type Cluster interface {
 	capture.Cluster
 	source.Cluster
 	RegisterFeedServer(ctx context.Context, address string) error
+	Replicas() []string
+	SuggestReplicas(addresses []string)
 }
 
 // Config sets up a Server.
@@ -137,7 +140,16 @@ func Listen(config Config) (*Server, error) {
 		s.mesh.Serve(ctx, conn)
 	})
 	listening.Handle(feedwire.Protocol, s.ServeFramed)
+	listening.Handle(guide.Protocol, func(ctx context.Context, conn net.Conn) { guide.Serve(ctx, conn, s.exchangeReplicas) })
 	return s, nil
+}
+
+func (s *Server) exchangeReplicas(told guide.Replicas) []string {
+	if told.ClusterID != s.cluster.ClusterID() {
+		return nil
+	}
+	s.cluster.SuggestReplicas(told.Addresses)
+	return s.cluster.Replicas()
 }
 
 func newServer(config Config) *Server {

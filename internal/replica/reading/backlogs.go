@@ -66,7 +66,9 @@ func (b *backlogs) begin(w *watcher) {
 		}
 	})
 	if len(round.changed) > 0 {
-		b.stake(w, place, pageBytes+(offered-room)*all/(all-len(round.changed)))
+		needed := pageBytes + (offered-room)*all/(all-len(round.changed))
+		w.chase.lacks(needed)
+		b.stake(w, place, needed)
 		return
 	}
 	if len(own.pages) > 0 && offered < pageBytes {

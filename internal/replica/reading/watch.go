@@ -51,6 +51,7 @@ type watcher struct {
 	round *watchRound
 	// staked says that it may have a claim among the backlogs.
 	staked bool
+	chase  chase
 	sequel
 }
 
@@ -142,6 +143,9 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 		if w.after > w.whole {
 			w.backlogs.begin(w)
 		}
+		if w.round == nil && w.chase.hopeless() {
+			return out, errOutpaced
+		}
 		if w.round == nil {
 			out, response.Clear = w.shared.beginRound(w, out)
 		}
@@ -164,11 +168,14 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 	}
 	if !more {
 		if w.after, w.round = round.upTo, nil; w.readTo <= w.after {
-			w.whole = w.after
+			w.whole, w.chase = w.after, chase{}
 		}
 		if w.staked && w.whole == w.after {
 			w.backlogs.drop(w)
 		}
+	}
+	if !w.changesOnly {
+		w.chase.sent += len(out)
 	}
 	response.Position, response.Recovery = w.whole, w.recovery^w.ownDigest
 	if w.own != nil {

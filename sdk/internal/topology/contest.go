@@ -117,6 +117,9 @@ func (s *State) pick(c *contest, replicas []*path, gateways bool, now time.Time)
 	if chosen.Direct.ClusterID = s.config.ClusterID; c.plan.Rival != c.plan.Use {
 		chosen.Rival = c.plan.Rival
 	}
+	if replicas[0].ID != replica.ID {
+		chosen.Shunned = replicas[0].ID
+	}
 	return chosen
 }
 

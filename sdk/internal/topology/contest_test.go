@@ -40,6 +40,16 @@ func TestAWayThatLosesPacketsIsLeftThoughEachRaceCuresIt(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatLosesPacketsIsNamedSoThatWatchesLeaveItToo(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 0)
+	w.run(time.Second, nil)
+	first := w.orders.Reader
+	require.Zero(t, first.Shunned)
+	w.servers[first.Direct.Address].lossy = true
+	w.run(2*time.Second, nil)
+	require.Equal(t, first.Direct.ID, w.orders.Reader.Shunned)
+}
+
 func TestASlowGatewayIsLeftOnlyForOneThatHasBeenQuicker(t *testing.T) {
 	for _, others := range []server{{health: frozen}, {health: dead}, {slow: true}} {
 		w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 24)

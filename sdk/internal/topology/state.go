@@ -61,6 +61,7 @@ type State struct {
 	reads, writes contest
 	standsBy      bool
 	thrift        thrift
+	search        search
 	// leaderPings counts those that showed the way of writes to be only slow. The others tell of a new leader unasked.
 	leaderPings pingBudget
 }
@@ -68,8 +69,8 @@ type State struct {
 // path is a Way, and what is known of it.
 type path struct {
 	framed.Target
-	// seed says that it is one of the endpoints, and listed that a replica has named it as a member.
-	seed, listed bool
+	// seed says that it is one of the endpoints, and listed that a replica has named it as a member. hinted says that a guide has.
+	seed, listed, hinted bool
 	// status is the last answer, and failure what has gone wrong since.
 	status  *quarryv1.StatusResponse
 	failure error
@@ -259,6 +260,7 @@ func (s *State) admit(p *path, status *quarryv1.StatusResponse) error {
 	if !status.GetServing() || s.config.OnlyEndpoints {
 		return nil
 	}
+	s.noteGuides(status.GetGuides(), p.gateways)
 	if _, term := s.leader(); status.GetLeader() == p.ID && status.GetTerm() >= term {
 		for _, other := range s.paths {
 			other.listed = false

@@ -28,6 +28,8 @@ type Orders struct {
 	// Probes are open ways whose ping is long overdue, though calls have no better one. Each is to be asked on a
 	// second connection, and the first closed if only the second answers.
 	Probes []framed.Target
+	// Guide, unless it is zero, is to be asked where the replicas are. Give its answer to Hint.
+	Guide Guide
 	// Idle says that the client has stopped making framed calls, and needs no second connection on any way.
 	Idle bool
 	// Next is when to call Step again, if nothing happens before. It may be zero.
@@ -42,13 +44,15 @@ func (o *Orders) wakeAt(at, now time.Time) {
 
 // Step returns what follows from all that the State has been told.
 func (s *State) Step(now time.Time) Orders {
+	guide := s.searchOn(now)
 	s.forget(now)
 	active := now.Before(s.activeUntil)
-	o := Orders{View: s.choose(active, now), Idle: !active}
+	o := Orders{View: s.choose(active, now), Idle: !active, Guide: guide}
 	s.reader = o.Reader.Direct.Address
 	watchAll := active || now.Before(s.doubtUntil) || !o.settled || s.thrifty(now) && s.reader != "" && !s.find(Way{Address: s.reader}).open
 	o.wakeAt(s.activeUntil, now)
 	o.wakeAt(s.doubtUntil, now)
+	o.wakeAt(s.search.askAt, now)
 	mayDial := s.mayDial(now)
 	for _, p := range s.paths {
 		// Every endpoint is heard once, in case they are of different clusters.
@@ -86,7 +90,7 @@ func (s *State) forget(now time.Time) {
 	}
 	s.paths = slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool {
 		if p.Gateway == "" {
-			return !p.seed && !p.listed
+			return !p.seed && !p.listed && !p.hinted
 		}
 		replica := s.find(Way{Address: p.Address})
 		return replica == nil || replica.ID != p.ID || !slices.Contains(replica.status.GetGateways(), p.Gateway)

@@ -41,6 +41,8 @@ type Choice struct {
 	Err     error
 	// NewestVersion is the last cluster version that the replica knows.
 	NewestVersion uint32
+	// Shunned is the member that would be chosen, had another not proved quicker, or 0.
+	Shunned uint64
 	// Rival is the next best way, or zero. It may have no connection yet. Overdue does nothing before DeafUntil.
 	Rival     Way
 	DeafUntil time.Time

@@ -52,6 +52,7 @@ type world struct {
 	// races are answered at their times.
 	races  map[Race]time.Time
 	probed []string
+	guides []Guide
 	// calling says that the client makes framed calls.
 	calling bool
 }
@@ -117,6 +118,9 @@ func (w *world) digest(address string) uint64 {
 
 func (w *world) step() {
 	w.orders = w.Step(w.now)
+	if w.orders.Guide != (Guide{}) {
+		w.guides = append(w.guides, w.orders.Guide)
+	}
 	w.dials += len(w.orders.Dial)
 	w.asked = slices.DeleteFunc(w.asked, func(ask Ask) bool { return !slices.Contains(w.orders.Open, ask.Way) })
 	for _, target := range w.orders.Dial {

@@ -68,6 +68,8 @@ type Conn struct {
 	// answers counts those that have come, and silent says that it was given up.
 	answers atomic.Uint64
 	silent  atomic.Bool
+	// continuedAt is when more of an unfinished answer last came, if ever.
+	continuedAt atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// socket is nil until the connection is made, and held says that a flush is about to follow.
@@ -129,7 +131,14 @@ func (c *Conn) run(ctx context.Context) error {
 	c.mu.Unlock()
 	c.Flush()
 
-	reader := wire.NewFrameReader(socket)
+	var reader *wire.FrameReader
+	reader = wire.NewFrameReader(readerFunc(func(p []byte) (int, error) {
+		n, err := socket.Read(p)
+		if n > 0 && reader.Buffered() {
+			c.continuedAt.Store(new(time.Now()))
+		}
+		return n, err
+	}))
 	var waiting []Exchange
 	return polled.Lend(func() error {
 		frames, err := reader.Next()
@@ -138,6 +147,19 @@ func (c *Conn) run(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// partPatience is twice what a record of TLS takes on the narrowest link.
+const partPatience = 2 * time.Second
+
+// Receiving reports whether a long answer is arriving, or has just done so. Any others are behind it, so their silence means nothing.
+func (c *Conn) Receiving() bool {
+	at := c.continuedAt.Load()
+	return at != nil && time.Since(*at) < partPatience
 }
 
 // deliver hands out answers that arrived together. The requests that they lead to share a message.
@@ -204,11 +226,6 @@ func (c *Conn) ArrivedBy() time.Time {
 	return c.arrivedBy
 }
 
-// giveUpAfter has the connection given up after so much silence, unless the timer is stopped.
-func (c *Conn) giveUpAfter(silence time.Duration) *time.Timer {
-	return time.AfterFunc(silence+max(time.Until(c.ArrivedBy()), 0), c.GiveUp)
-}
-
 // Answers returns how many have come.
 func (c *Conn) Answers() uint64 { return c.answers.Load() }
 
@@ -248,8 +265,22 @@ func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
 
 // Call is Send for a caller that waits, up to DeadAfter. The answer is the caller's to keep.
 func (c *Conn) Call(op wire.Op, body []byte) ([]byte, error) {
-	defer c.giveUpAfter(DeadAfter).Stop()
-	return c.CallWithin(context.Background(), op, body)
+	return c.callOrGiveUp(op, body, DeadAfter)
+}
+
+// callOrGiveUp gives the connection up after so much silence.
+func (c *Conn) callOrGiveUp(op wire.Op, body []byte, silence time.Duration) ([]byte, error) {
+	w, wait := &waiter{done: make(chan error, 1)}, silence+max(time.Until(c.ArrivedBy()), 0)
+	for c.Send(op, body, w); ; wait = partPatience {
+		select {
+		case err := <-w.done:
+			return w.body, err
+		case <-time.After(wait):
+		}
+		if !c.Receiving() {
+			c.GiveUp()
+		}
+	}
 }
 
 // CallWithin is Call for a caller that waits until ctx ends, and leaves the connection open.
@@ -293,8 +324,7 @@ func (c *Conn) Ping(patience time.Duration) {
 	}
 	go func() {
 		defer c.pinging.Store(false)
-		defer c.giveUpAfter(patience).Stop()
-		_, _ = c.Call(wire.OpStatus, nil) // A refusal is an answer too.
+		_, _ = c.callOrGiveUp(wire.OpStatus, nil, min(patience, DeadAfter)) // A refusal is an answer too.
 	}()
 }
 
