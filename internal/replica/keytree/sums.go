@@ -134,6 +134,9 @@ func (s *Sums) Resize(ids []Leaf, deltas []Size) {
 // Total returns the weight of every slot together.
 func (s *Sums) Total() Weight { return s.nodes.At(s.view.root).weight() }
 
+// Weigh is the scale's.
+func (s *Sums) Weigh(slot uint32) Weight { return s.scale.Weigh(slot) }
+
 // warm fetches the weights of the first slots or children at a cursor.
 func (s *Sums) warm(c *Cursor, count int) []header {
 	var slots [Fanout]uint32

@@ -46,7 +46,7 @@ func (s *sums) check() error {
 		s.behind.credit(state, place, want)
 	}
 	for ; uint64(s.auditedNodes)*uint64(state.Slots()) < uint64(s.audited)*uint64(s.order.Nodes()); s.auditedNodes++ {
-		if !s.order.AddsUp(s.auditedNodes) {
+		if !s.order.AddsUp(s.auditedNodes) || !s.unsure.AddsUp(s.auditedNodes) {
 			return fmt.Errorf("the sums in node %d do not add up", s.auditedNodes)
 		}
 	}

@@ -74,22 +74,24 @@ type edge struct {
 	ended, started keytree.Weight
 }
 
-func (s *sums) edges(r region.Range) (start, end edge) {
+func (s *sums) edges(r region.Range) (start, end edge) { return edgesIn(s.order, r) }
+
+func edgesIn(order *keytree.Sums, r region.Range) (start, end edge) {
 	if len(r.Start) > 0 {
-		start = s.edgeAt(r.Start)
+		start = edgeAt(order, r.Start)
 	}
 	if len(r.End) > 0 {
-		return start, s.edgeAt(r.End)
+		return start, edgeAt(order, r.End)
 	}
-	return start, edge{s.order.Total(), s.order.Total()}
+	return start, edge{order.Total(), order.Total()}
 }
 
-func (s *sums) edgeAt(key []byte) edge {
-	slot, before, exact := s.order.Rank(key)
+func edgeAt(order *keytree.Sums, key []byte) edge {
+	slot, before, exact := order.Rank(key)
 	if exact {
 		return edge{before, before}
 	}
-	return edge{before, before.Plus(s.sizes.Weigh(slot))}
+	return edge{before, before.Plus(order.Weigh(slot))}
 }
 
 func (s *sums) size(r region.Range) region.Size {

@@ -15,6 +15,8 @@ type sums struct {
 	from  Pinned
 	sizes sizes
 	order *keytree.Sums
+	// unsure has only the regions that are unmeasured. It seldom changes.
+	unsure *keytree.Sums
 	// A store's total is in two parts, by its number: for the slots that the audit's pass has yet to reach, and for those below audited.
 	ahead, behind totals
 	audited       uint32
@@ -62,10 +64,32 @@ func (s *sizes) Warm(slots [keytree.Fanout]uint32, count int) {
 	s.kinds.Warm(slots[:count])
 }
 
+// unsureSizes weighs only what is unmeasured.
+type unsureSizes struct{ *sizes }
+
+func (s unsureSizes) Weigh(slot uint32) keytree.Weight {
+	if !isUnsure(*s.kinds.At(slot)) {
+		return keytree.Weight{}
+	}
+	return s.sizes.Weigh(slot)
+}
+
+func isUnsure(kind regiontree.Kind) bool {
+	return kind == regiontree.UnmeasuredRegion || kind == regiontree.UnconfirmedRegion
+}
+
+// addUnsure is for what a span of some kind has gained or lost.
+func (s *sums) addUnsure(leaf keytree.Leaf, delta keytree.Weight, kind regiontree.Kind) {
+	if isUnsure(kind) {
+		s.unsure.Add(leaf, delta)
+	}
+}
+
 func newSums(from Pinned) *sums {
 	s := &sums{from: from}
 	s.sizes = sizes{slab.NewArray[keytree.Size](&s.pool), slab.NewArray[regiontree.Kind](&s.pool)}
 	s.order = keytree.NewSums(&s.pool, &from.Keys, &s.sizes)
+	s.unsure = keytree.NewSums(&s.pool, &from.Keys, unsureSizes{&s.sizes})
 	return s
 }
 
@@ -81,6 +105,7 @@ func (s *sums) grow(state *regiontree.State) {
 func (s *sums) follow(to Pinned) {
 	s.grow(to.State)
 	s.order.Follow(&to.Keys)
+	s.unsure.Follow(&to.Keys)
 	var slots [slab.WarmGroup]uint32
 	var places [slab.WarmGroup]regiontree.Place
 	count := 0
@@ -113,6 +138,7 @@ func (s *sums) extend() (more bool) {
 	// Nodes are linked last, so that a leaf climbs the tree once, and not for each of its slots.
 	for end := min(s.linked+buildSlots, s.order.Nodes()); s.linked < end && s.loaded >= s.from.Slots(); s.linked++ {
 		s.order.Link(s.linked)
+		s.unsure.Link(s.linked)
 	}
 	return s.linked < s.order.Nodes() || s.loaded < s.from.Slots()
 }
@@ -136,6 +162,7 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 		place, bytes, keys := state.Load(slot)
 		if place == places[i] {
 			leaves[i], deltas[i] = place.Leaf, keytree.Size{Bytes: bytes - held[i].Bytes, Keys: keys - held[i].Keys}
+			s.addUnsure(place.Leaf, keytree.Weight{Bytes: deltas[i].Bytes, Keys: deltas[i].Keys}, place.Kind)
 		} else {
 			was, totals := places[i], s.totalsOf(slot)
 			lost, gained := keytree.Weight{}.Minus(was.Kind.Weight(held[i].Bytes, held[i].Keys)), place.Kind.Weight(bytes, keys)
@@ -143,6 +170,8 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 			totals.credit(state, place, gained)
 			s.order.Add(was.Leaf, lost)
 			s.order.Add(place.Leaf, gained)
+			s.addUnsure(was.Leaf, lost, was.Kind)
+			s.addUnsure(place.Leaf, gained, place.Kind)
 			*s.sizes.kinds.At(slot) = place.Kind
 			if was.Kind == regiontree.UnconfirmedRegion {
 				s.unconfirmed--

@@ -129,13 +129,10 @@ func (l *tenantLister) usage(keys region.Range, rule *placement.Rule) (_ placeme
 	if end.ended.Regions > start.started.Regions {
 		inside = end.ended.Minus(start.started)
 	}
-	var sure keytree.Weight
-	if inside.Unmeasured() <= pageTenants {
-		sure = inside
-		for i := range inside.Unmeasured() {
-			l.cursor.Select(l.order, keytree.Weight.Unmeasured, start.started.Unmeasured()+i)
-			sure, l.looks = sure.Minus(l.sizes.Weigh(l.cursor.Slot)), l.looks+1
-		}
+	sure := inside
+	if inside.Unmeasured() > 0 {
+		first, last := edgesIn(l.unsure, keys)
+		sure, l.looks = inside.Minus(last.ended.Minus(first.started)), l.looks+1
 	}
 	touched := end.started.Minus(start.ended)
 	return placement.Usage{

@@ -149,6 +149,28 @@ func TestAnUnmeasuredRegionAnywhereInATenantLeavesALowerBound(t *testing.T) {
 	}
 }
 
+func TestATenantIsOverItsQuotaHoweverManyOfItsRegionsAreUnmeasured(t *testing.T) {
+	const count = pageTenants + 10
+	r := newRig(t)
+	r.tree.Upgrade(regiontree.NewestRules)
+	borders := []string{"t/a/"}
+	for i := range count {
+		borders = append(borders, fmt.Sprintf("t/a/%05d", i))
+	}
+	reports := r.cutAt(append(borders, "t/a0"), func(int) uint64 { return 100 })
+	// Those on either side of the tenant are unmeasured too.
+	unmeasured := slices.Delete(reports, 1000, 1002)
+	for i := range unmeasured {
+		unmeasured[i].Epoch.Version, unmeasured[i].Unmeasured = 2, true
+	}
+	r.apply(unmeasured...)
+	r.build()
+	r.auditPass()
+	over, unassigned, _ := r.tenants([]placement.Rule{{Name: "all", Range: prefix("t/"), SplitAfter: []byte("/"), MaxBytes: 150}}, true)
+	require.Len(t, over, 1)
+	require.Equal(t, []any{uint64(200), uint64(2), false, uint64(0)}, []any{over[0].Bytes, over[0].Regions, over[0].Exact, unassigned})
+}
+
 func TestARegionThatOnlyABackupTellsOfIsAGapUntilItIsReported(t *testing.T) {
 	r := newRig(t)
 	r.tree.Upgrade(regiontree.NewestRules)
