@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -243,6 +244,21 @@ func TestACordonWaitsWhileTheStoreHasMoreThanTheMapShows(t *testing.T) {
 	k.beat()
 	k.hold(k.regions[0], region.Region{ID: 2, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1, 2, 3}})
 	k.requireCordonWaits("region 2 as the store has it", func() { k.hold(k.regions...) })
+}
+
+func TestAStoreChecksTheMapHoweverLongItsKeys(t *testing.T) {
+	k := newTrio(t)
+	long := func(id uint64, start, end string) region.Region {
+		keys := region.Range{Start: bytes.Repeat([]byte(start), region.MaxKeyBytes), End: bytes.Repeat([]byte(end), region.MaxKeyBytes)}
+		return region.Region{ID: id, Range: keys, Epoch: region.Epoch{Version: 2}, Leader: 1, Peers: []uint64{1, 2, 3}}
+	}
+	k.regions = []region.Region{long(1, "", "a"), long(2, "a", "b"), long(3, "b", "")}
+	require.NoError(t, k.announce(k.regions...))
+	k.beat()
+	// One region stands for many, whose keys together are longer than a message.
+	k.hold(slices.Repeat(k.regions[1:2], 600)...)
+	require.NoError(t, k.client.CordonStore(t.Context(), 3))
+	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, false, func(string) {}))
 }
 
 // The store has found the map right for as long as that kept it from stopping.

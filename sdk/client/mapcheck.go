@@ -42,7 +42,8 @@ func (r *storeRun) checkMap(ctx context.Context, c *Client) {
 }
 
 func (c *Client) firstDiffering(ctx context.Context, store uint64, list func() ([]region.Region, error)) (id uint64, _ error) {
-	const atOnce = 1024
+	// The answer fits in a message, however long the keys.
+	const atOnce = 256
 	held, err := list()
 	if err != nil {
 		return 0, err
