@@ -62,13 +62,25 @@ func (r *Rehearsal) leaves(store uint64) bool {
 	return found
 }
 
-// Add only counts a region that stays where it is.
+// hasLostItsMajority reports whether no more than half of a region's peers are on stores that have not been removed.
+func (r *Rehearsal) hasLostItsMajority(held *region.Region) bool {
+	left := 0
+	for _, peer := range held.Peers {
+		if int(r.placeOf(peer)) < len(r.stores) {
+			left++
+		}
+	}
+	return 2*left <= len(held.Peers)
+}
+
+// Add only counts a region that stays where it is. One that has lost its majority for good does: its stores must be
+// given up too, and a drain first saves their other regions.
 func (r *Rehearsal) Add(held *region.Region) {
 	piece, _ := r.index.Find(held.Range)
 	if r.index[piece].Peers == 0 {
 		r.unruled, r.copies = r.unruled+1, r.copies+len(held.Peers)
 	}
-	if !slices.ContainsFunc(held.Peers, r.leaves) {
+	if !slices.ContainsFunc(held.Peers, r.leaves) || r.hasLostItsMajority(held) {
 		for _, peer := range held.Peers {
 			r.restBytes[peer] += int64(held.Bytes)
 		}

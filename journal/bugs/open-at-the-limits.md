@@ -10,5 +10,4 @@
 | JL5 | Each store may take 16 MiB for claims and wanted ranges, and nothing bounds the sum |
 | JL6 | Every region past version 2²³ gets the highest rank, whatever its term |
 | JV2 | Only 256 refused ranges are remembered for an heir's next tick |
-| JU2 | A drain is refused if any region cannot move, and the survey advises one for the sake of the others |
 | JU7 | Separate slips in the messages of `restore`, `hot`, `size --endpoints`, `planner` and `status` |

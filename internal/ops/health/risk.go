@@ -111,7 +111,7 @@ func (seen Observation) placementProblems() (problems []Problem) {
 		what, advice string
 	}{
 		{p.Risk.GetUnconfirmed(), "that no store has reported since the restore", "Their keys have no route. Start their stores. `quarry scan --silent 1h` lists them."},
-		{p.Risk.GetNoMajority(), "with no majority of their peers on live stores", "Start the stores that are down."},
+		{p.Risk.GetNoMajority(), "with no majority of their peers on live stores", "Start the stores that are down, or if you have given them up, run `quarry survey`."},
 		{p.Risk.GetLastCopy(), "down to one live copy, or none", "The loss of a disk can now lose data."},
 		{p.Risk.GetLackingCopies(), "that lack copies", "`quarry rebalance` shows the repairs, and what holds them up."},
 		{p.Risk.GetBreakingRules(), "that break a placement rule", "`quarry rebalance` shows the moves, and what holds them up."},

@@ -62,3 +62,22 @@ func TestADrainCountsOnlyRoomThatWholeRegionsFitInto(t *testing.T) {
 	r.apply(state.Reports, encoder.Buf)
 	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "Region 1,")
 }
+
+func TestARegionThatHasLostItsMajorityKeepsNoStoreFromBeingDrained(t *testing.T) {
+	r := newReplica(t)
+	r.report(1, "", "m", 2, 1, 2, 3)
+	r.silence()
+	for id := uint64(3); id <= 7; id++ {
+		r.send(state.RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}})
+		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: id, TakesOrders: true})
+	}
+	r.report(2, "m", "", 2, 3, 4, 5)
+	r.send(state.RemoveStore, &quarryv1.RemoveStoreRequest{Store: 1, GiveUpKeys: true})
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 3), "its leader is down", "store 2 may come back")
+	r.send(state.RemoveStore, &quarryv1.RemoveStoreRequest{Store: 2, GiveUpKeys: true})
+	require.NoError(t, CheckDrain(t.Context(), r.Machine, 3))
+	for id := uint64(6); id <= 7; id++ {
+		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: id})
+	}
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 3), "1 of the 1 regions", "its other region has nowhere to go")
+}
