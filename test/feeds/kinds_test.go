@@ -3,6 +3,7 @@ package feeds
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,10 +56,14 @@ func startCramped(t *testing.T) *cramped {
 type source func() (client.Batch, error)
 
 func (c *cramped) inGo(options client.SubscribeOptions) source {
+	return c.inGoUntil(c.T.Context(), options)
+}
+
+func (c *cramped) inGoUntil(ctx context.Context, options client.SubscribeOptions) source {
 	var feed *client.Subscription
 	require.EventuallyWithT(c.T, func(t *assert.CollectT) {
 		var err error
-		feed, err = c.Client.Subscribe(c.T.Context(), options)
+		feed, err = c.Client.Subscribe(ctx, options)
 		require.NoError(t, err)
 	}, harness.Patience, 10*time.Millisecond)
 	return feed.Next
@@ -71,7 +76,7 @@ func (c *cramped) overHTTP(options client.SubscribeOptions) source {
 	require.NoError(c.T, harness.ErrorOf(c.Client.CreateSubscription(c.T.Context(), named)))
 	var receipt []byte
 	connect := func() *bufio.Reader {
-		for alive := true; alive; alive = wake.Sleep(c.T.Context(), 10*time.Millisecond) {
+		for began := time.Now(); time.Since(began) < harness.Patience && wake.Sleep(c.T.Context(), 10*time.Millisecond); {
 			url := fmt.Sprintf("http://%s/v1/subscriptions/%s/changes?receipt=%s", c.feed.HTTPAddr, named.Name, receipt)
 			request, _ := http.NewRequestWithContext(c.T.Context(), http.MethodGet, url, nil)
 			if response, err := http.DefaultClient.Do(request); err == nil && response.StatusCode == http.StatusOK {
@@ -83,6 +88,7 @@ func (c *cramped) overHTTP(options client.SubscribeOptions) source {
 		return nil
 	}
 	lines := connect()
+	require.NotNil(c.T, lines, "the feed server does not accept a consumer")
 	return func() (client.Batch, error) {
 		for ; lines != nil; lines = connect() {
 			text, err := lines.ReadBytes('\n')
@@ -99,7 +105,7 @@ func (c *cramped) overHTTP(options client.SubscribeOptions) source {
 			}
 			return batchOf(&line), nil
 		}
-		return client.Batch{}, c.T.Context().Err()
+		return client.Batch{}, errors.New("the feed server does not take a consumer back")
 	}
 }
 

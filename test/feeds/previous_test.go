@@ -100,6 +100,9 @@ func overGRPC(t *testing.T, at *localcluster.Process, options client.SubscribeOp
 				stream = nil
 			}
 		}
+		if response == nil {
+			return batch, t.Context().Err()
+		}
 		for _, c := range response.GetChanges() {
 			before := &region.Before{Value: c.GetBefore().GetValue(), Existed: c.GetBefore().GetExisted(), Contents: c.GetBefore().GetContents()}
 			batch.Changes = append(batch.Changes, region.Change{Key: c.GetKey(), Value: c.GetValue(), Deleted: c.GetDeleted(), Timestamp: region.Timestamp(c.GetTimestamp()), Before: before})

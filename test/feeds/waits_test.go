@@ -3,6 +3,7 @@ package feeds
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -68,7 +69,9 @@ func (c *cramped) written() []region.Change {
 
 // awaitCapture returns once the feed server's log has all that has been written.
 func (c *cramped) awaitCapture() {
-	now, next := c.Timestamp(), c.inGo(client.SubscribeOptions{})
+	ctx, cancel := context.WithCancel(c.T.Context())
+	defer cancel()
+	now, next := c.Timestamp(), c.inGoUntil(ctx, client.SubscribeOptions{})
 	for batch, err := next(); batch.Resolved < now; batch, err = next() {
 		require.NoError(c.T, err)
 	}
@@ -251,4 +254,36 @@ func TestWhatWaitsInAHostedStreamDoesNotGrowWithItsRanges(t *testing.T) {
 			require.Equal(try, "not reading fast enough", s.GetState())
 		}
 	}, harness.Patience, 50*time.Millisecond)
+}
+
+func TestStatusAndLagBlameTheStoreThatKeepsAFeedWaiting(t *testing.T) {
+	t.Parallel()
+	c := startCramped(t)
+	c.awaitCapture()
+	options := client.SubscribeOptions{After: c.Timestamp(), PreviousValues: true}
+	next := c.inGo(options)
+	c.stores[1].Reading.Lock()
+	mend := sync.OnceFunc(c.stores[1].Reading.Unlock)
+	defer mend()
+	written, last := []region.Change{{Key: []byte("x")}}, c.stores[1].Put(nil, []byte("x"))
+	written[0].Timestamp = last
+	var reading sync.WaitGroup
+	t.Cleanup(reading.Wait)
+	reading.Go(func() { requireAll(t, next, options, written, last) })
+	// The feed itself then runs out of credit.
+	time.Sleep(time.Second)
+	c.stores[0].Put(make([]byte, 5<<20), []byte("a"))
+
+	said := func(command string) string {
+		output, _ := harness.Command(t, "", "quarry", c.Aimed(command)...).CombinedOutput()
+		return string(output)
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		lag := said("lag")
+		require.Contains(t, lag, "waiting for a store to read its keys")
+		require.NotContains(t, lag, "not reading fast enough")
+		require.Contains(t, said("status"), "a store does not answer reads")
+	}, harness.Patience, 500*time.Millisecond)
+	mend()
+	inTime(t, "the feeds", []func(){reading.Wait})
 }

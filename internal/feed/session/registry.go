@@ -3,12 +3,14 @@ package session
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -105,14 +107,33 @@ func (s *Registry) NewSubscriber(request *quarryv1.SubscribeRequest, sender *Sen
 }
 
 // Slowest returns the subscribers that overlap keys, may be shown, and are furthest behind what their ranges allow.
+// Those that a store does not answer come first.
 func (s *Registry) Slowest(keys region.Range, limit int, shown func(label string, sender *Sender) bool) []*quarryv1.Subscriber {
-	var found []*quarryv1.Subscriber
+	var listed []*Subscriber
+	unanswered := map[*Sender][]*Subscriber{}
 	for key := range s.subscribers.Range {
 		if sub := key.(*Subscriber); sub.span.Keys.Overlaps(keys) && shown(sub.label, sub.sender) {
-			found = append(found, sub.describe())
+			if listed = append(listed, sub); sub.asks && sub.unanswered.Load() {
+				unanswered[sub.sender] = append(unanswered[sub.sender], sub)
+			}
 		}
 	}
-	behind := func(sub *quarryv1.Subscriber) uint64 { return sub.GetAvailable() - sub.GetResolved() }
+	found := make([]*quarryv1.Subscriber, len(listed))
+	for i, sub := range listed {
+		// A feed is not read while it waits for its previous values.
+		asks := func(question *Subscriber) bool {
+			return question.label == sub.label && question.Keys().Overlaps(sub.Keys())
+		}
+		if found[i] = sub.describe(); found[i].GetState() == phaseStalled && slices.ContainsFunc(unanswered[sub.sender], asks) {
+			found[i].State = feedwire.StateUnanswered
+		}
+	}
+	behind := func(sub *quarryv1.Subscriber) uint64 {
+		if sub.GetState() == feedwire.StateUnanswered {
+			return math.MaxUint64
+		}
+		return sub.GetAvailable() - sub.GetResolved()
+	}
 	slices.SortFunc(found, func(a, b *quarryv1.Subscriber) int { return cmp.Compare(behind(b), behind(a)) })
 	return found[:min(limit, len(found))]
 }

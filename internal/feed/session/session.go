@@ -57,6 +57,7 @@ type session struct {
 
 var (
 	phaseContents = "reading the contents"
+	phasePrevious = "reading previous values"
 	phaseHistory  = "reading the stores' history"
 	phaseBehind   = "catching up"
 	phaseLive     = "live"
@@ -157,7 +158,9 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	}
 	if !s.query.Contents {
 		s.phase.Store(&phaseHistory)
-	} else if s.phase.Store(&phaseContents); available < s.floor && s.query.Inquiry == nil {
+	} else if s.query.Inquiry != nil {
+		s.phase.Store(&phasePrevious)
+	} else if s.phase.Store(&phaseContents); available < s.floor {
 		// Until the range is resolved that far, a write that belongs in the contents may still be open.
 		return false, nil
 	}

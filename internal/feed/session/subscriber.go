@@ -16,7 +16,11 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/history"
+	"quarry.example/quarry/server/internal/feed/source"
 )
+
+// longestRead is how long a subscriber may wait for the stores before those are blamed.
+const longestRead = 2 * source.LaggingAfter
 
 // ErrStranded is for a subscriber that is Stranded.
 var ErrStranded = refusal.Unavailable.Because("this feed server is cut off from the replicas or the other feed servers, and another may serve this subscriber better")
@@ -44,6 +48,8 @@ type Subscriber struct {
 	movedAt time.Duration
 	// sentThrough is the floor as of the last message, told or not.
 	sentThrough atomic.Uint64
+	// unanswered says that the stores have kept its page for longer than longestRead.
+	unanswered atomic.Bool
 }
 
 // Dismiss gives back all that it holds.
@@ -119,6 +125,7 @@ func (s *Subscriber) produce(out *changelog.Batch) (more bool, err error) {
 			s.moved = true
 		}
 	}
+	s.unanswered.Store(s.page != nil && !s.page.Ready.Load() && time.Since(s.waitingSince) > longestRead)
 	return more, err
 }
 
@@ -150,6 +157,8 @@ func (s *Subscriber) describe() *quarryv1.Subscriber {
 	allowed, state := sightings.Overtaken(available), s.phase.Load()
 	if since := s.sender.BlockedSince.Load(); since != 0 && time.Since(time.Unix(0, since)) > beat.LongestRound {
 		state = &phaseStalled
+	} else if s.unanswered.Load() {
+		state = new(feedwire.StateUnanswered)
 	}
 	return &quarryv1.Subscriber{
 		Label: s.label, Address: s.sender.Address, Range: wire.RangeToProto(s.span.Keys), State: *state,
@@ -171,7 +180,10 @@ func (s *Subscriber) Keys() region.Range { return s.span.Keys }
 func (s *Subscriber) NoteCredit() { s.moved = true }
 
 // NoteStall says that it has run out.
-func (s *Subscriber) NoteStall() { s.phase.Store(&phaseStalled) }
+func (s *Subscriber) NoteStall() {
+	s.phase.Store(&phaseStalled)
+	s.unanswered.Store(false)
+}
 
 // Skip is next for a session that has nothing to read, and reports whether this is one. The range must
 // have been resolved through available before the sweep began.

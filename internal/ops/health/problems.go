@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/ops/probe"
 )
@@ -203,6 +204,8 @@ func (seen Observation) feedProblems(storesAreSilent bool) (problems []Problem) 
 			problems = append(problems, FeedServers.problem("Feed server %s has not yet heard from every store.", feed.Address))
 		case lag > maxFeedLag:
 			problems = append(problems, FeedServers.problem("The feed on %s is %v behind. `quarry lag` says what holds it.", feed.Address, lag.Truncate(time.Second)))
+		case slices.ContainsFunc(feed.Lag.GetSubscribers(), func(s *quarryv1.Subscriber) bool { return s.GetState() == feedwire.StateUnanswered }):
+			problems = append(problems, FeedServers.problem("A subscriber of %s stands still, since a store does not answer reads. `quarry lag` shows its keys.", feed.Address))
 		}
 	}
 	if heldBy != 0 {

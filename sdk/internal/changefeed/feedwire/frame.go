@@ -43,6 +43,9 @@ const (
 	HeaderBytes = 17
 )
 
+// StateUnanswered is the state, in a LagResponse, of a subscriber that has long waited for a read of the stores.
+const StateUnanswered = "waiting for a store to read its keys"
+
 // CreditFor returns what a subscription starts with, and always may have, if its request asks for some credit.
 func CreditFor(asked uint32) int {
 	return int(min(max(cmp.Or(asked, InitialCredit), LeastCredit), InitialCredit))
