@@ -54,3 +54,5 @@ Stores that are connected are not touched. A light reader that is closed to make
 A queue inside the process would need the descriptors that have run out. A second port for stores and replicas would do, and was not built.
 
 **Why it stays.** A store's dial and a reader's are the same until one is accepted, and the kernel gives them out in order. So on one port, reaching the store sooner means accepting the readers sooner, which cost the connected stores their 20 ms.
+
+Charging at a gate cannot help, since the kernel's queue comes before any gate. One more way was weighed and not built: stores mark their packets, and a filter steers them to a second socket on the same port. It needs Linux and networks that keep the mark, and `SO_REUSEPORT` would let two replicas bind one address unnoticed.

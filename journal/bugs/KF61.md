@@ -7,3 +7,5 @@
 **Tried.** Nothing new. [Without the rule](../requests/admission.md#readers-give-way-to-congestion), heartbeats beside a crowd had 40 to 59 ms, against 21 to 41 with it. Followers do not have it.
 
 **Case.** `TestKF61_ReadsKeepTheirShareOfABusyLeader`, in `test/known/core`, on a simulated clock.
+
+**A factor of 2,** which passes the case, was run against 8: one replica on two cores, 100,000 heartbeats a second, and 728 greedy readers, three times each in turn. The heartbeats' p99.9 was 17, 11 and 61 ms, against 12, 11 and 11, and the crowd got only 5% more sizes. So little congestion cannot show that 2 is safe for a full leader, and it was not kept. The case asks for cores that heartbeats need.

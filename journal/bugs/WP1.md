@@ -11,4 +11,6 @@ An honest store sends such a change only if the map has missed its merges, as a 
 | Save the first pieces, and ask for the rest again | Readers would see half of a change |
 | Replace the whole range by one wide report, and divide that, as a series is | It holds only for pieces that are alike and have unused IDs, so the bound stays. It would also give the sweep, on which replicas must agree, a second way in |
 
+**Tried.** Having every piece over more than three regions detach them, to be swept later as a wide report's are. The case's entry took 6.8 to 10.4 ms in five runs, against 6.3 to 9.6. At 16 regions a piece, detaching costs as much as replacing.
+
 **Case.** `TestWP1_*`, in `test/known/core`.

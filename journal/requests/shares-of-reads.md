@@ -25,3 +25,18 @@ A gateway can still be slow or short of cores, so the client has the last word.
 Turns stay in one heap. A connection's work is priced by its party's part of the connections that are waiting, which gives each party one share without a second level of queues. A party is a certificate's holder. The cluster's own connections are one party, whose work is divided by the number of the others, so it has half. Light connections still go first.
 
 Without TLS a client's own word makes it part of the cluster. With TLS its role does.
+
+## What it costs, and what it gives
+
+Everything ran on four cores of a busy machine. At 30,000 lookups a second through two gateways, their p99 in three runs in turn was 4.5, 5.0 and 5.3 ms, against 4.7, 5.3 and 9.2 before.
+
+With 200 routers and 20,000 lookups a second, one run each, the mean wait in ms was:
+
+| Round trip to the replica | Also | Two gateways: first second; from the fourth | None |
+|---|---|---|---|
+| 30 ms | Keys of 2,000 bytes | 91; 49 | 47 |
+| 200 ms | | 413; 303 | 302 |
+| 2 ms | 200 ms more to each gateway | 110; 4 | 3 |
+| 2 ms | Both | 43; 4 to 17 | 4 |
+
+None was refused. So a client is still worse off for the first two or three seconds, while links are dialled or races are run.
