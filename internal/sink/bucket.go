@@ -163,11 +163,14 @@ func (b *bucket) shownMarker(ctx context.Context, noted region.Timestamp) (regio
 	return noted, err
 }
 
-// doubtNote has a run drop no change as a repeat for which only the note speaks.
-func (b *bucket) doubtNote(ctx context.Context) error {
-	return b.retry(ctx, func() (err error) {
-		b.marked, err = b.shownMarker(ctx, b.arrived.Marked)
-		return err
+func (b *bucket) doubtNote(ctx context.Context, leftOver region.Timestamp) error {
+	return b.write(ctx, func() error {
+		shown, err := b.shownMarker(ctx, b.arrived.Marked)
+		if err != nil || shown < leftOver || shown >= b.arrived.Marked {
+			return err
+		}
+		b.marked, b.own.Marked = shown, shown
+		return b.saveWriter(ctx)
 	})
 }
 

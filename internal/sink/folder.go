@@ -121,6 +121,15 @@ func (f *folder) shownMarker(entries []os.DirEntry) region.Timestamp {
 	return cmp.Or(f.filedMarker(entries), f.lastMarker(entries))
 }
 
+func (f *folder) doubtNote(_ context.Context, leftOver region.Timestamp) error {
+	if f.marked < leftOver || f.marked >= f.noted {
+		f.marked = f.noted
+		return nil
+	}
+	f.noted = f.marked
+	return f.explain(f.note(f.marked))
+}
+
 func (f *folder) filedMarker(entries []os.DirEntry) region.Timestamp {
 	var last Line
 	for _, entry := range slices.Backward(entries) {

@@ -4,7 +4,7 @@ Models acting as testers read these in the code, and had no time to try them. No
 
 | Part | Lead |
 |---|---|
-| Sinks | One old `.resolved` file that a reader leaves may let changes follow their markers after a restore |
+| Sinks |  |
 | Sinks | `checkCaughtUp` is skipped while a subscription has no destination. Beside sinks of v0.8.0, one asked for `--partitions` on a topic that retention had emptied |
 | Sinks | A subscription that is made again with `--parts` after a restore may be cut elsewhere, and its folder refused. A webhook's sink that is restarted without `--after` sends changes behind its markers |
 | Subscriptions | Over gRPC, and with v0.8.0's SDK, a subscriber that echoes the destination passes for the sink. A cluster that v0.8.0 restored never refuses a bare timestamp |

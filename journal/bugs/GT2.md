@@ -1,0 +1,14 @@
+# GT2: one old marker that a reader had left brought changes back
+
+**Found by** a model acting as a tester, on the fixes of this release.
+
+**How it showed.** After a restore, the part of a folder that was ahead got its changes again, behind markers that covered them.
+
+**Cause.** Since [NS5](NS5.md), any marker's file counted against the note, however old.
+
+**Fix.** One from before the checkpoint counts as none. A folder without parts that is given `--after` still goes by its files, since the operator has then spoken of that very folder.
+Reading this found a loss beside it: a note that was doubted stayed in place, so a second sink believed it once a reader had deleted the markers. It is now lowered at once.
+
+**Cost.** A reader that leaves a marker which is newer than another part's last, and deletes later ones, still gets repeats after a restore. That looks exactly like NS5's copy, for which believing the note would lose changes. Telling a copy by its inode was rejected, since those are reused.
+
+**Test.** `TestAnOldMarkerThatAReaderHasLeftBringsNoChangeBack` and `TestANoteThatWasDoubtedHidesNothingFromTheNextSink`.
