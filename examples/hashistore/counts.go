@@ -35,14 +35,15 @@ func (c *counter) transact(write func() error) error {
 	return err
 }
 
-func countOf(path string) (count uint64, _ error) {
+// countOf also returns how long the file was after that transaction, at least.
+func countOf(path string) (count uint64, bytes int64, _ error) {
 	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer db.Close()
-	err = db.View(func(tx *bbolt.Tx) error { count = uint64(tx.ID()); return nil })
-	return count, err
+	err = db.View(func(tx *bbolt.Tx) error { count, bytes = uint64(tx.ID()), tx.Size(); return nil })
+	return count, bytes, err
 }
 
 // withCounts joins two JSON objects. The kit passes over a field that it does not know.

@@ -57,14 +57,18 @@ func (s *store) createFiles(c copyRecord) error {
 func (s *store) openFiles(c copyRecord, onlyToCheck bool) (f *files, err error) {
 	f = &files{store: s, dir: s.folderOf(c), counter: s.counterOf(c)}
 	path := filepath.Join(f.dir, logName)
-	if info, err := os.Stat(path); err != nil {
+	info, err := os.Stat(path)
+	if err != nil {
 		return nil, s.incomplete(err)
-	} else if info.Size() < leastLogBytes {
-		return nil, s.incomplete(fmt.Errorf("%s is cut short", path))
 	}
-	count, err := countOf(path)
+	count, least := uint64(0), int64(leastLogBytes)
+	if info.Size() >= least {
+		count, least, err = countOf(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if info.Size() < least {
+		return nil, s.incomplete(fmt.Errorf("%s is cut short", path))
 	} else if count < f.counter.count.Load() {
 		return nil, s.incomplete(fmt.Errorf("%s is older than the rest", path))
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -127,7 +128,7 @@ func TestACopyThatLacksAFileIsRefusedByItsName(t *testing.T) {
 		require.NoError(t, os.RemoveAll(d.find(pattern)[0]))
 		require.ErrorContains(t, d.checkFiles(d.copy), name)
 	}
-	for _, size := range []int64{0, 12 << 10} {
+	for _, size := range []int64{0, 12 << 10, leastLogBytes} {
 		d := newFolder(t, terms{1})
 		require.NoError(t, os.Truncate(d.find("log")[0], size))
 		require.ErrorContains(t, d.checkFiles(d.copy), "copy/log is cut short")
@@ -176,6 +177,18 @@ func TestOnlyALearnersCopyIsGivenUpIfItLacksItsLog(t *testing.T) {
 		d.counterOf(d.copy).count.Store(9)
 		require.NoError(t, d.SaveRecord(storekit.FolderRecord, []byte(`{"Store":1}`)))
 		require.ErrorIs(t, d.loadCopies(), errIncomplete, "it has had a log, and the record that calls it a learner may be old")
+	}
+}
+
+func TestAFoundersCopyIsGivenUpOnlyIfTheKitNeverKnewItsRegion(t *testing.T) {
+	for known, opens := range map[uint64]bool{6: true, 7: false} {
+		d := newFolder(t, nil)
+		d.copy.Region.ID, d.copy.Region.Peers, d.copy.Founded = 7, []uint64{1}, true
+		d.copies = map[uint64]copyRecord{}
+		require.NoError(t, d.change(func(copies map[uint64]copyRecord) bool { copies[7] = d.copy; return true }))
+		require.NoError(t, os.RemoveAll(d.folderOf(d.copy)))
+		require.NoError(t, os.WriteFile(filepath.Join(d.dir, storekit.FolderRecord), fmt.Appendf(nil, `{"Store":1,"RegionID":%d}`, known), 0o600))
+		require.Equal(t, opens, d.loadCopies() == nil)
 	}
 }
 

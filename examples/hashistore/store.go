@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -60,7 +61,7 @@ type store struct {
 	clients  sync.Map // store ID to *http.Client
 	counters sync.Map // a copy's folder to *counter
 
-	// broken are the learners that an earlier release saved without a log, and then crashed. Open drops them, and their leaders give them again.
+	// broken are the copies that an earlier release saved without a log, and then crashed. Open drops them, and they are given or granted again.
 	broken []uint64
 
 	// saving is held from a change of the copies until that is on disk, and mu only while they are looked at.
@@ -119,7 +120,7 @@ func (s *store) begin() error {
 	return err
 }
 
-// loadCopies fails unless the folder has every file of theirs, but for a learner's whose log the kit's record never knew.
+// loadCopies fails unless the folder has every file of theirs, but for a copy that has promised nothing, and whose log the kit's record never knew.
 func (s *store) loadCopies() error {
 	folders, _ := os.ReadDir(filepath.Join(s.dir, copiesFolder))
 	saved, err := os.ReadFile(filepath.Join(s.dir, copiesRecord))
@@ -134,9 +135,14 @@ func (s *store) loadCopies() error {
 	if err := s.loadCounts(); err != nil {
 		return err
 	}
+	// The kit serves a region only once its record has that ID.
+	var known storekit.Folder
+	if record, _ := s.Record(storekit.FolderRecord); json.Unmarshal(record, &known) != nil {
+		known.RegionID = math.MaxUint64
+	}
 	for _, c := range s.copies {
 		err := s.checkFiles(c)
-		unbegun := s.counterOf(c).count.Load() == 0 && slices.Contains(c.Region.Learners(), s.ID)
+		unbegun := s.counterOf(c).count.Load() == 0 && (slices.Contains(c.Region.Learners(), s.ID) || c.Founded && c.Region.ID > known.RegionID)
 		if errors.Is(err, errIncomplete) && unbegun {
 			s.broken = append(s.broken, c.Region.ID)
 		} else if err != nil {

@@ -8,6 +8,8 @@
 
 **Fix.** A learner's copy that never had its log is dropped ([NK9](NK9.md)), and its leader gives it again. The rule for new copies makes that safe.
 
-**What is left.** The same crash in the few milliseconds in which a store founds a region cannot be told from a lost log. One start on v0.8.0 mends it.
+So is a founder's, if the kit's record does not yet have its region's ID: the kit serves a region only after saving that, and grants it again.
 
-**Test.** `TestOnlyALearnersCopyIsGivenUpIfItLacksItsLog`.
+**What is left.** If that record was saved in the few milliseconds before the log was made, the folder is byte for byte one that has served writes and lost the log, but for the mark's number. It must be refused, so it can have no case. One start on v0.8.0 mends it.
+
+**Test.** `TestOnlyALearnersCopyIsGivenUpIfItLacksItsLog` and `TestAFoundersCopyIsGivenUpOnlyIfTheKitNeverKnewItsRegion`.

@@ -18,5 +18,4 @@
 | Confirms by `VerifyLeader` | `answers`: during a read, the leader hears only messages that had arrived before | `hashistore-confirm-by-old-answers` |
 | Skips `Fits` | `proposal`: `Proposing` holds a write while the lead goes away and comes back | `hashistore-apply-in-any-term` |
 | Skips `Inherit` | `history`: a store with `LongHistory` gets a snapshot from peers that have discarded | `hashistore-inherit-nothing` |
-
-A confirmation that counts learners, and is otherwise sound, still passes.
+| Counts learners, and is otherwise sound | `learner`: of two voters one is cut off, while the leader hears a third peer. That stays a learner, since each of its connections loses all after 256 KiB, and the log has longer values | `hashistore-confirm-by-a-learner` |

@@ -4,17 +4,25 @@ Models acting as testers read these in the code, and had no time to try them. No
 
 | Part | Lead |
 |---|---|
-| Sinks |  |
-| Sinks | `checkCaughtUp` is skipped while a subscription has no destination. Beside sinks of v0.8.0, one asked for `--partitions` on a topic that retention had emptied |
-| Sinks | A subscription that is made again with `--parts` after a restore may be cut elsewhere, and its folder refused. A webhook's sink that is restarted without `--after` sends changes behind its markers |
-| Subscriptions | Over gRPC, and with v0.8.0's SDK, a subscriber that echoes the destination passes for the sink. A cluster that v0.8.0 restored never refuses a bare timestamp |
 | Subscribers | A request for previous values is retried unchanged, so a link that narrows may stall it. `spillLater` is quadratic just under `TransactionBytes`. A group of 64 long ranges and 128 workers once kept moving its parts |
-| Stores | Saving a roll opens Pebble for writing early, so [NK2](../bugs/NK2.md) may return in a closed cluster. A halved hashistore log once gave neither service nor a message |
 | Restores | [ZR11](../bugs/ZR11.md) returns if stores without folders replace all the others before the restore. `tenants --over-quota` leaves out tenants whose regions are unconfirmed |
 | Backups | One that was named while the cluster's clock was ahead sorts as the newest |
 | Cordons | A merge that is already pending is neither cancelled nor awaited. Clocks that are set back during one stall it. An idle peer whose disk hangs counts as healthy |
 | Placement | A pending merge can remove one of `scatter`'s cuts. One planner can overwrite another's `--peers` |
 | Revocations | A replica that has one revocation, and not the next, tells a tenant's process of neither. The steps to a new authority cannot be repeated if they stop between their two moves |
 | Tests | `TestAReplicaNamesADiskThatHangsWithinAnEvent`, `TestSlowServersGiveRightAnswers` and `TestOwnership` each failed once on an overloaded machine, and were not traced |
+
+These have been looked into.
+
+| Lead | Outcome |
+|---|---|
+| An aborted marker behind Kafka's loss; an old `.resolved` file; a webhook after a restore | True, and fixed: [NA4](../bugs/NA4.md), [GT2](../bugs/GT2.md), [GR1](../bugs/GR1.md) |
+| A halved hashistore log gave neither service nor a message | Only a log shorter than an empty one was refused. Now so is any that is shorter than its last transaction left it: `TestACopyThatLacksAFileIsRefusedByItsName` |
+| Saving a roll opens Pebble for writing in a closed cluster | By reading, no: a closed cluster gives no roll |
+| `checkCaughtUp` is skipped while a subscription has no destination | By reading, harmless: another subscription's marker must reach `--after` anyway, and on its own `--after` is the operator's word to skip |
+| Beside sinks of v0.8.0, one asked for `--partitions` on an emptied topic | As v0.8.0 did: no bookmark had the number yet |
+| A subscription that is made again with `--parts` may be cut elsewhere | True, and its folder is rightly refused. It needs the old keys as `--split-at`, or a new folder |
+| Over gRPC, or with v0.8.0's SDK, a subscriber that echoes the destination passes for the sink | True. It sends what a sink of v0.8.0 does, which must go on |
+| A cluster that v0.8.0 restored never refuses a bare timestamp | True, as in v0.8.0: it kept no record of which stores it did without |
 
 Nobody has tried a real Kafka, `deploy/check` with five replicas, or the new rule for restarts under TLS with faults in an upgrade.

@@ -56,13 +56,20 @@ func (s *suite) returningFounder() {
 // mustNotServe requires that some stores answer no read for a while, and keep running.
 func (s *suite) mustNotServe(length time.Duration, complaint string, stores ...uint64) {
 	s.Helper()
+	if s.servesWithin(length, stores...) {
+		s.Fatal(complaint)
+	}
+}
+
+func (s *suite) servesWithin(length time.Duration, stores ...uint64) bool {
 	ctx, cancel := context.WithTimeout(s.Context(), length)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(moment / 50) {
 		if slices.ContainsFunc(stores, func(id uint64) bool { _, served := s.read(ctx, id, lastKey); return served }) || s.Failed() {
-			s.Fatal(complaint)
+			return true
 		}
 	}
+	return false
 }
 
 // conflictingEntries has a deposed leader, whose log is long, get a snapshot in place of its last entries. It then fills a new peer.

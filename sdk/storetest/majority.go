@@ -1,11 +1,15 @@
 package storetest
 
 import (
+	"cmp"
+	"io"
 	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"quarry.example/quarry/client"
 )
 
 // missedMove leaves a peer that knows nothing of the newcomer, which needs its vote.
@@ -55,16 +59,72 @@ func (s *suite) narrowLink() {
 	s.commitOn("a peer has caught up on long values over a narrow link (storekit's rule 5)", values{lastKey: committed}, 1, 3)
 }
 
-// link is a store's listener. While it is narrow, each connection brings narrowBytes a second.
+// learnersAnswer leaves a leader only a learner to hear. That stays one, since no long value gets through to it.
+func (s *suite) learnersAnswer() {
+	s.needsReads()
+	s.moveCopies(lastKey, 1, 2)
+	s.commitOn("two peers commit long values", someValues("long", 4, strings.Repeat("v", 4*cloggedBytes)), 1, 2)
+	s.stop(3)
+	s.stores[2].clogged.Store(true)
+	s.start(s.stores[2])
+	await(s.T, "a region has a third peer", func() bool {
+		r := s.at(lastKey)
+		if !r.Names(3) {
+			_, _ = s.client.AddOrder(s.Context(), client.Order{Region: r, Steps: []client.Step{{Kind: client.AddPeer, Store: 3}}})
+		}
+		return r.Names(3)
+	})
+	// A leader that has stepped down meanwhile shows nothing.
+	for range 3 {
+		leader := uint64(1)
+		await(s.T, "a read is answered", func() bool {
+			leader = 3 - leader
+			_, served := s.read(s.Context(), leader, lastKey)
+			return served
+		})
+		heal := s.cutOff(3 - leader)
+		served := s.servesWithin(moment, leader)
+		if heal(); !served {
+			continue
+		}
+		if time.Sleep(electionTime); slices.Contains(s.at(lastKey).Peers, 3) {
+			s.Skip("the node has made a voter of a peer that lacks some writes")
+		}
+		s.Fatal("a leader answered a read, and had heard from no other voter (obligation 3)")
+	}
+}
+
+// link is a store's listener. While it is narrow, each connection brings narrowBytes a second, and while it is clogged, only its first cloggedBytes.
 type link struct {
 	net.Listener
-	narrow *atomic.Bool
+	narrow, clogged *atomic.Bool
+}
+
+const cloggedBytes = 256 << 10
+
+// cloggedConn goes on taking bytes, and loses them.
+type cloggedConn struct {
+	net.Conn
+	passed int
+}
+
+func (c *cloggedConn) Read(p []byte) (int, error) {
+	if c.passed >= cloggedBytes {
+		_, err := io.Copy(io.Discard, c.Conn)
+		return 0, cmp.Or(err, io.EOF)
+	}
+	n, err := c.Conn.Read(p[:min(len(p), cloggedBytes)])
+	c.passed += n
+	return n, err
 }
 
 const narrowBytes, narrowBuffer = 2 << 20, 64 << 10
 
 func (l link) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	if err == nil && l.clogged.Load() {
+		return &cloggedConn{Conn: conn}, nil
+	}
 	if socket, is := conn.(*net.TCPConn); is && l.narrow.Load() {
 		_ = socket.SetReadBuffer(narrowBuffer) // A larger one only lets the sender get further ahead.
 		return &narrowConn{Conn: conn}, nil

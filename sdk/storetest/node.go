@@ -106,7 +106,7 @@ func (s *suite) addStores(count int) *suite {
 		id := uint64(len(s.stores) + 1)
 		store := &store{Setting: Setting{ID: id, Endpoints: []string{s.endpoint}, Dir: s.TempDir(), Address: freeAddress(s.T), First: id == 1}}
 		store.Hear = func(from uint64) { callIfSet(&store.pacing); s.hear(from, id) }
-		store.Link = func(listener net.Listener) net.Listener { return link{listener, &store.narrow} }
+		store.Link = func(listener net.Listener) net.Listener { return link{listener, &store.narrow, &store.clogged} }
 		store.Proposing = func() { callIfSet(&store.proposing) }
 		store.LongLog, store.LongHistory = slices.Contains(s.longLogs, id), slices.Contains(s.longHistories, id)
 		s.stores = append(s.stores, store)
@@ -143,7 +143,7 @@ type store struct {
 	process atomic.Pointer[process]
 	// pacing is called before each message is heard, and proposing before each write is proposed.
 	pacing, proposing atomic.Pointer[func()]
-	narrow            atomic.Bool
+	narrow, clogged   atomic.Bool
 }
 
 // process is one run of a store.

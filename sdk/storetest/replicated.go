@@ -53,6 +53,7 @@ func TestReplicatedNode(t *testing.T, config Config) {
 		{"history", func(s *suite) { s.longHistories = []uint64{3}; s.addPeers(3).discardedHistory() }},
 		{"proposal", func(s *suite) { s.addPeers(3).lateProposal() }},
 		{"answers", func(s *suite) { s.addPeers(3).oldAnswers() }},
+		{"learner", func(s *suite) { s.addStores(3).learnersAnswer() }},
 		{"move", func(s *suite) { s.addPeers(4).missedMove() }},
 		{"disk", func(s *suite) { s.addPeers(3).hungDisk() }},
 		{"silence", func(s *suite) { s.addPeers(3).silentFollower() }},
