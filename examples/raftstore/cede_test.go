@@ -66,6 +66,18 @@ func TestACopyThatHasCededKeysLeavesThemAloneAndIsWholeAfterItsSplits(t *testing
 	require.Len(t, s.copies, 4)
 }
 
+func TestACopyCedesTheKeysAfterASnapshotsOnlyIfTheStoreHasLeftThemAll(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "z", 1, 1, 1, 2))
+	g := s.group(7)
+	g.leaderless = cedeTicks + 1
+	mayCede := func(gone departure) bool {
+		return g.mayCede(&snapshot{State: stateOf(9, "m", "t", 9, 1, 1, 2), gone: gone})
+	}
+	require.True(t, mayCede(departure{between("t", "z"), 7, 1}))
+	require.False(t, mayCede(departure{between("t", "w"), 7, 1}))
+	require.False(t, mayCede(departure{between("t", "z"), 7, 0}), "the copy has changed since")
+}
+
 func TestNoCopyCedesKeysThatAMergeMayNeed(t *testing.T) {
 	left, right := stateOf(7, "a", "c", 2, 1, 1, 2), stateOf(8, "c", "e", 2, 1, 1, 2)
 	right.Frozen = &freeze{Left: 7, Epoch: left.Epoch}

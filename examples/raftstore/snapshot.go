@@ -27,6 +27,8 @@ type snapshot struct {
 	Plan     uint64
 	State    state
 	Horizons []storekit.Horizon
+	// gone is what the receiver has found out.
+	gone departure
 }
 
 // sendSnapshot is called when the turn is saved, so the disk agrees with the group.
@@ -72,6 +74,7 @@ func (s *store) serveSnapshot(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	head.gone = s.findDeparture(r.Context(), head.State.Range)
 	s.data.replacing.Lock()
 	defer s.data.replacing.Unlock()
 	_, err = ask(s, func() ([]*group, error) {
@@ -109,7 +112,7 @@ func (s *store) admit(head *snapshot) (replaced []*group, _ error) {
 		if other == g || !other.held().Overlaps(st.Range) {
 			continue
 		}
-		if other.Epoch.Version >= st.Epoch.Version || bytes.Compare(other.Range.Start, st.Range.Start) <= 0 && !other.mayCede(st) {
+		if other.Epoch.Version >= st.Epoch.Version || bytes.Compare(other.Range.Start, st.Range.Start) <= 0 && !other.mayCede(head) {
 			return nil, errors.New("another copy has some of the keys, and has yet to split or be deleted")
 		}
 		replaced = append(replaced, other)

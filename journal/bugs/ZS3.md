@@ -22,4 +22,5 @@ Not chosen: ceding all keys from the snapshot's first on. If two peers of three 
 
 **Tests.** `TestAPeerThatMissedASplitCatchesUpOnTheLivePiece`, `TestACopyThatHasCededKeysLeavesThemAloneAndIsWholeAfterItsSplits` and `TestNoCopyCedesKeysThatAMergeMayNeed`.
 
-**Still open** for a middle piece, if the store has also left a later one. The copy would need a hole, which a survey's answer cannot express. The case in test/known/stores now shows that.
+**A middle piece** was still stuck if the store had also left a later one. A hole in the copy was the first guess, and a survey's answer cannot express that. But the later piece needs nothing of this store once its removal there is committed. So the receiver of a snapshot asks the leaders of the keys that follow, and if each one's own copy is later and lacks this store, those keys are ceded too.
+It waits as before if one of them has no leader, since that may yet need these keys. `TestAPeerThatMissedSplitsCatchesUpOnAPieceBeforeOneThatItHasLeft` shows the fix.

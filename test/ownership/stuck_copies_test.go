@@ -11,13 +11,16 @@ import (
 )
 
 // missASplit has store 2 down while its region is split. The first piece then goes to store 4 alone, which is given up.
-func missASplit(t *testing.T) *harness.Owners {
+func missASplit(t *testing.T, meanwhile ...func(*harness.Owners)) *harness.Owners {
 	o := harness.StartOwners(t, harness.BuildExample(t, "raftstore"), 0)
 	o.StartNode(4)
 	place(o, 1, 2, 3)
 	o.Kill(2)
 	o.Split("a", "m")
 	o.Put("kept")
+	for _, step := range meanwhile {
+		step(o)
+	}
 	placeKey(o, "a", 1, 3, 4)
 	placeKey(o, "a", 4)
 	for _, id := range []uint64{1, 3} {
@@ -34,6 +37,18 @@ func missASplit(t *testing.T) *harness.Owners {
 func TestAPeerThatMissedASplitCatchesUpOnTheLivePiece(t *testing.T) {
 	t.Parallel()
 	o := missASplit(t)
+	o.Await("store 2 to catch up", func() bool { return new(o.RegionOf("x")).CaughtUp(2) })
+	place(o, 2)
+	o.RequireValue("x", "kept")
+	require.Contains(t, o.Quarry("survey", "--give-up-keys"), "(start) .. m on store 2")
+}
+
+func TestAPeerThatMissedSplitsCatchesUpOnAPieceBeforeOneThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	o := missASplit(t, func(o *harness.Owners) {
+		o.Split("x", "y")
+		placeKey(o, "y", 1, 3)
+	})
 	o.Await("store 2 to catch up", func() bool { return new(o.RegionOf("x")).CaughtUp(2) })
 	place(o, 2)
 	o.RequireValue("x", "kept")
