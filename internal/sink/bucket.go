@@ -90,6 +90,9 @@ func (b *bucket) Open(ctx context.Context, run region.Timestamp, owns func() err
 		if err := b.claim(ctx, 0); err != nil {
 			return err
 		}
+		if err := b.keepCuts(ctx); err != nil {
+			return err
+		}
 		// Only what was there before owns succeeded is known to be an earlier run's.
 		last, version, err := b.readWriter(ctx)
 		if err != nil {

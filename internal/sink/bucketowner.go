@@ -139,7 +139,8 @@ func (b *bucket) claim(ctx context.Context, marked region.Timestamp) error {
 	case err != nil || string(owner) == own:
 		return err
 	case version != "" && !b.source.mayReplace(string(owner), b.subscription, marked):
-		return backoff.Permanent(anothers(b.root.String()))
+		flags, _, _ := b.root.Join(cutsName).Get(ctx) // Without it, the refusal only says less.
+		return backoff.Permanent(anothersParts(b.root.String(), flags))
 	}
 	_, err = object.Swap(ctx, version, []byte(own))
 	return err

@@ -107,5 +107,6 @@ func TestAFolderIsContinuedOnlyWithTheSameParts(t *testing.T) {
 	}
 	markParts(t, dir, sink.Source{ID: 1, Cuts: [][]byte{[]byte("m")}}, 9, 9)
 	require.ErrorContains(t, cutAt(2, "k"), "the same keys and parts")
+	require.ErrorContains(t, cutAt(2, "k"), "those of --split-at m")
 	require.NoError(t, cutAt(2, "m"))
 }

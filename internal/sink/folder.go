@@ -72,6 +72,9 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 	if err := makeDurably(f.drafts(f.files)); err != nil {
 		return f.explain(err)
 	}
+	if err := f.keepCuts(); err != nil {
+		return f.explain(err)
+	}
 	// Only what was there before owns succeeded is known to be an earlier run's.
 	entries, err := os.ReadDir(f.dir)
 	if err == nil {

@@ -146,7 +146,7 @@ func (f *folder) claim(markers []region.Timestamp) error {
 		return err
 	}
 	if !f.source.mayReplace(owner, f.subscription, slices.Min(markers[:f.parts()])) {
-		return anothers(f.root)
+		return anothersParts(f.root, f.keptCuts())
 	}
 	if owner != own {
 		err = os.Rename(filepath.Join(dir, owner), filepath.Join(dir, own))

@@ -16,12 +16,11 @@ These have been looked into.
 
 | Lead | Outcome |
 |---|---|
-| An aborted marker behind Kafka's loss; an old `.resolved` file; a webhook after a restore | True, and fixed: [NA4](../bugs/NA4.md), [GT2](../bugs/GT2.md), [GR1](../bugs/GR1.md) |
+| An aborted marker behind Kafka's loss; an old `.resolved` file; a webhook after a restore; parts that are cut elsewhere | True, and fixed: [NA4](../bugs/NA4.md), [GT2](../bugs/GT2.md), [GR1](../bugs/GR1.md), [GR5](../bugs/GR5.md) |
 | A halved hashistore log gave neither service nor a message | Only a log shorter than an empty one was refused. Now so is any that is shorter than its last transaction left it: `TestACopyThatLacksAFileIsRefusedByItsName` |
 | Saving a roll opens Pebble for writing in a closed cluster | By reading, no: a closed cluster gives no roll |
 | `checkCaughtUp` is skipped while a subscription has no destination | By reading, harmless: another subscription's marker must reach `--after` anyway, and on its own `--after` is the operator's word to skip |
 | Beside sinks of v0.8.0, one asked for `--partitions` on an emptied topic | As v0.8.0 did: no bookmark had the number yet |
-| A subscription that is made again with `--parts` may be cut elsewhere | True, and its folder is rightly refused. It needs the old keys as `--split-at`, or a new folder |
 | Over gRPC, or with v0.8.0's SDK, a subscriber that echoes the destination passes for the sink | True. It sends what a sink of v0.8.0 does, which must go on |
 | A cluster that v0.8.0 restored never refuses a bare timestamp | True, as in v0.8.0: it kept no record of which stores it did without |
 
