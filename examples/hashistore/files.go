@@ -65,11 +65,12 @@ func (s *store) openFiles(c copyRecord, onlyToCheck bool) (f *files, err error) 
 	if info.Size() >= least {
 		count, least, err = countOf(path)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, fmt.Errorf("%s: %w", path, err)
-	} else if info.Size() < least {
+	case info.Size() < least:
 		return nil, s.incomplete(fmt.Errorf("%s is cut short", path))
-	} else if count < f.counter.count.Load() {
+	case count < f.counter.count.Load():
 		return nil, s.incomplete(fmt.Errorf("%s is older than the rest", path))
 	}
 	f.blank = count < 2
