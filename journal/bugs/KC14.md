@@ -12,6 +12,13 @@ With fewer, two such histories have the same state. The map then takes the side 
 
 **A position in the report does not help.** It shows when the report was sent, and a deposed leader that still runs sends old epochs at new positions.
 
-**Not tried.** Exact versions on disk, which would grow for ever, and be sent with each snapshot.
+**Looked at again, and not built.**
+
+| Idea | Why it fails |
+|---|---|
+| Exact versions on disk, or packed in a byte or two each | At the rated load 13 billion IDs leave in a year, and each snapshot would carry them |
+| A second, packed tier for the last few million | It moves the threshold, and takes the memory that [JM4](JM4.md) has just bounded |
+| Join only runs of like versions | Neighbouring IDs' versions are unrelated, so that is a run for each ID |
+| Believe a report that is sent again after its refusal, as after a reset | A deposed leader does that too |
 
 **Test.** The known case.

@@ -19,5 +19,9 @@ After the restore nothing can show such a store, so version 9 keeps it from join
 
 At first one store with a roll lifted the refusal. A model acting as a tester had such a store join after the backup too, and be gone by the restore.
 
-What is left is a backup that has no store at all, one from before the upgrade, and a store that came and went in another restore of that backup while it was closed. `--keep-feeds` is the operator's word on those, as docs/recovery.md says.
+A tester then read that stores without folders could replace all those with rolls before the restore, and it was so in the state machine. A removal cannot be refused, so the restore looks instead:
+it keeps feeds only if some store has come that brings a roll, or that the backup has. The latter either keeps a roll, or has kept such a store out all along.
+That costs `--keep-feeds` to a fleet without folders that was replaced whole since the backup. The test is `TestNoFeedIsKeptIfNoStoreCanAnswerForTheTimeSinceTheBackup`.
+
+What is left is a cluster that opens by `--time-floor` and so hears no store, a backup that has no store at all, one from before the upgrade, and a store that came and went in another restore of that backup while it was closed. `--keep-feeds` is the operator's word on those, as docs/recovery.md says.
 The test is `TestNoStoreThatInheritsNoExpiryJoinsWhereItWouldLeaveNoTrace`.

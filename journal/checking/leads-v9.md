@@ -5,7 +5,7 @@ Models acting as testers read these in the code, and had no time to try them. No
 | Part | Lead |
 |---|---|
 | Subscribers | A request for previous values is retried unchanged, so a link that narrows may stall it. `spillLater` is quadratic just under `TransactionBytes`. A group of 64 long ranges and 128 workers once kept moving its parts |
-| Restores | [ZR11](../bugs/ZR11.md) returns if stores without folders replace all the others before the restore. `tenants --over-quota` leaves out tenants whose regions are unconfirmed |
+| Restores | `tenants --over-quota` leaves out tenants whose regions are unconfirmed |
 | Backups | One that was named while the cluster's clock was ahead sorts as the newest |
 | Cordons | A merge that is already pending is neither cancelled nor awaited. Clocks that are set back during one stall it. An idle peer whose disk hangs counts as healthy |
 | Placement | A pending merge can remove one of `scatter`'s cuts. One planner can overwrite another's `--peers` |

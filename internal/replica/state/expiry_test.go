@@ -87,3 +87,21 @@ func TestNoStoreThatInheritsNoExpiryJoinsWhereItWouldLeaveNoTrace(t *testing.T) 
 	}
 	require.NoError(t, register(l, 4, false, nil), "whichever store is left will tell")
 }
+
+// Stores with rolls let in one that inherited no expiry, and were all replaced before the restore.
+func TestNoFeedIsKeptIfNoStoreCanAnswerForTheTimeSinceTheBackup(t *testing.T) {
+	require.NotZero(t, keepFeeds(t, newInheritingLog(t), 7, 8))
+	require.Zero(t, keepFeeds(t, newInheritingLog(t), 1, 8))
+
+	for expires, roll := range map[bool]*quarryv1.Roll{true: nil, false: {Stores: []uint64{7}}} {
+		l := newInheritingLog(t)
+		l = closedOn(t, l.snapshot(), l.now)
+		for range 2 {
+			folder := &quarryv1.Folder{Replicated: true, Roll: roll}
+			require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 7, Address: "s:1", InheritsExpiry: true}, Session: 7, Folder: folder}))
+			l.reload()
+		}
+		require.NoError(t, l.message(NameStores, &quarryv1.NameStoresRequest{Stores: []uint64{7}, KeepFeeds: true}))
+		require.Equal(t, expires, l.DescribeRetention().GetDoubtfulUntil() != 0)
+	}
+}

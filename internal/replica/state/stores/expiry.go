@@ -32,6 +32,14 @@ func (t *Table) checkInheritsExpiry(at rules.Step, given *quarryv1.Store) error 
 		"have store %d pass on with its keys how far their history was discarded, and set it too", given.GetId())
 }
 
+// noteBridge is called before a store registers. If none but new stores without rolls come to a restored cluster, then one that
+// inherited no expiry may have come and gone unseen, so no feed is kept. One of the backup's either has a roll, or has kept such stores out.
+func (t *Table) noteBridge(at rules.Step, s *store, folder *quarryv1.Folder) {
+	if at.Version >= rules.Version9 && t.gate.closed && (folder.GetRoll() != nil || s != nil && s.awaited && s.registration != 0) {
+		t.gate.bridged = true
+	}
+}
+
 // noteUntold is called before a store begins to inherit expiry, or is removed. Until now, it may have passed keys
 // on without saying what it had discarded.
 func (t *Table) noteUntold(at rules.Step, s *store) {

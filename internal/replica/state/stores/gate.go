@@ -32,6 +32,8 @@ type gate struct {
 	// expiresFeeds says that feeds may not go on from before the restore, and expiredUntil how far an earlier restore said so.
 	expiresFeeds bool
 	expiredUntil region.Timestamp
+	// bridged says that a store has come that can answer for the time since the backup. See noteBridge.
+	bridged bool
 	// backedUp is the clock of the last cluster that was open, as of its backup.
 	backedUp int64
 	bounds
@@ -72,7 +74,8 @@ func (t *Table) Refound(how Founding) {
 		s.mapCheck, s.reportsAfter = nil, 0
 		t.await(s)
 	}
-	t.gate.vouched = how.Vouched
+	// A backup that has no store says nothing of them, so the operator's word stands.
+	t.gate.vouched, t.gate.bridged = how.Vouched, len(t.sorted) == 0
 	t.gate.closed = !t.isVouched() || len(t.kin.Replicas) > 0
 }
 
@@ -312,6 +315,9 @@ func (t *Table) Open(at rules.Step) error {
 
 func (t *Table) open(at rules.Step) {
 	t.countWitnesses(at)
+	if at.Version >= rules.Version9 && len(t.gate.named) > 0 && !t.gate.bridged {
+		t.gate.expiresFeeds = true
+	}
 	t.gate.closed, t.gate.named, t.gate.aheadStore = false, nil, 0
 	t.gate.whole, t.gate.acceptsOld = false, false
 	for _, s := range t.sorted {

@@ -37,6 +37,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	// Only a cluster's first store can show that none has data from before claims.
 	t.adopted = t.adopted || keepsClaims(folder) && len(t.sorted) == 0
 	arrives := at.Version >= rules.Version7 && folder != nil && (t.gate.closed || t.isLate(s, folder))
+	t.noteBridge(at, s, folder)
 	s = t.add(given.GetId())
 	if given.GetInheritsExpiry() {
 		t.noteUntold(at, s)

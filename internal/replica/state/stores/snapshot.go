@@ -111,8 +111,15 @@ func (t *Table) loadGate(d *wire.Decoder) {
 func (t *Table) saveBackupClock() []byte         { return wire.AppendUints(nil, uint64(t.gate.backedUp)) }
 func (t *Table) loadBackupClock(d *wire.Decoder) { t.gate.backedUp = int64(d.Uint()) }
 
-func (t *Table) saveSighting() []byte         { return wire.AppendUints(nil, rules.Bit(t.gate.sighted)) }
-func (t *Table) loadSighting(d *wire.Decoder) { t.gate.sighted = d.Uint() != 0 }
+// saveSighting adds a 1 for bridged, which only version 9 sets.
+func (t *Table) saveSighting() []byte {
+	return wire.AppendUints(nil, []uint64{rules.Bit(t.gate.sighted), 1}[:1+rules.Bit(t.gate.bridged)]...)
+}
+
+func (t *Table) loadSighting(d *wire.Decoder) {
+	t.gate.sighted = d.Uint() != 0
+	t.gate.bridged = d.More() && d.Uint() != 0
+}
 
 func (t *Table) saveSearch() []byte         { return wire.AppendUints(nil, t.gate.search) }
 func (t *Table) loadSearch(d *wire.Decoder) { t.gate.search = d.Uint() }
