@@ -42,4 +42,25 @@ So the first stretch cannot be fixed outside the stores, and the second is a cho
 
 **A model acting as a tester could not break this for the first stretch, and broke it in part for the second (NU10).** A promise can be stated after all: no write is passed that begins after its leader's report was acknowledged.
 And the stretch has no bound: a server that was cut off from the replicas and the heir resolved 62 s past the map's naming of that, which is when the test ended.
-Holding ticks that are some 10 s past the watch's last word would bound it, and delay nothing on a sound cluster. It would stop the feeds of a server that is cut off from the replicas, which go on today. **That is the next thing to try, and is not built.**
+Holding ticks that are some 10 s past the watch's last word would bound it, and delay nothing on a sound cluster. It would stop the feeds of a server that is cut off from the replicas, which go on today. That has now been built.
+
+## The bound
+
+A feed server passes over ticks, and applies no answers, unless it has heard every report that was saved more than 10 s ago. So it passes no write that begins more than 10 s after its leader's report was acknowledged.
+
+| Tried on paper | Verdict |
+|---|---|
+| Cap the resolved timestamps | The keys would still stand at the deposed store's tick, and the heir's history be read from there |
+| Count 10 s in timestamps | They crawl while they are ahead of the clock, and the bound would be lost |
+| Count from the watch's last update | A server that thaws, or has a slow link, gets old updates that look new |
+| Read a position, and wait for the watch to pass it | Only size queries give one, and those are refused while the index is built |
+| **Begin a new watch every 2 s** | Chosen. A replica catches up before it serves one, so its first whole state has all that was saved before it began. |
+
+A watch that has missed changes is followed by a listing, and the bound is longer by as long as that makes progress. At first only a finished listing counted.
+But a third of 5.7 million regions were then taken over on full cores, the listing took over 10 s, and every feed of a sound cluster stood still for it, which breaks P9.
+
+**Cost.** All feeds of a server stand still once it is 10 s behind the map: cut off from the replicas, or too busy to keep up with it. They went on before. Subscribers then move to another server, and `quarry lag` says why. Each server makes one more call every 2 s.
+
+**Tests.** `TestTicksCountOnlyWhileTheMapIsHeard`, in `internal/feed/capture`. `TestAnHeirsWritesAreDeliveredOnceAServerThatLackedTheMapHearsIt` and `TestAnyInterleavingWhileTheMapComesAndGoes`, in `internal/feed/feedsim`.
+
+**Still open** are the first stretch, for which no fix is possible, and those 10 s.

@@ -1,10 +1,26 @@
-# NF1 to NF3: open writes and long keys at a feed server's limits
+# NF1, NF2: open writes at a feed server's limits
 
-**Found by** a model acting as a tester, on the programs of v0.8.0. **All are open.** The causes are from reading, and no fix has been tried. None loses a change.
+**Found by** a model acting as a tester, on the programs of v0.8.0.
 
-| | How it shows | Cause |
-|---|---|---|
-| NF1 | With `--memory 512MiB`, a region moves during a transaction of 6,000 keys of 16 KiB, or 550,000 of 128 bytes. Its feed never goes on, and the status blames a healthy store | `attaching.attach` cuts two pieces for each open write, which count as regions. Once the store is overdrawn no cut is made, so the rest keeps the giver's holds. `tidy` joins pieces only below the lowest hold, which is one of those |
-| NF2 | 32 stores each open 750 keys of 16 KiB, and the server takes 601 to 652 MiB of 512 | The bounds that `captureReserve` stands for add up to more than it: holds, kept events, answers, the pieces' overdraft and the relay's queues. Kept events are counted by length, not capacity |
+**How it showed.** NF1: with 512 MiB, a region moved during a transaction of 100 MiB of keys, and its feed never went on. NF2: 32 stores each opened 750 keys of 16 KiB, and the server took 601 to 652 MiB of 512.
 
-[NF3](NF3-parts.md) is fixed. The cases are in `test/known/measured/feeds`.
+**Cause.** Attaching kept two borders for each open write, which count as regions.
+
+1. A held key stands further back than its neighbours, so it got a floor of its own. Floors were cleared only below the lowest hold of the whole zone, and that could be one which no memory was left to replace.
+2. Where new holds did not fit, the keys between them were attached all the same.
+
+**Fix.** A floor that the new source has passed is never set, and others are cleared by their own piece's holds. An answer whose holds do not fit cuts no piece.
+
+| Build | NF2's peak, MiB |
+|---|---|
+| Before | 594 |
+| With the first change | 516, 478 |
+| With both | 446, 441. With 64 stores, 453, of which 235 were live |
+
+**Tests.** `TestARegionMovesDuringALargeTransactionWithNoMemoryToSpare` and `TestOpenWritesThatDoNotFitKeepNoBorders`, in `internal/feed/frontier`.
+
+**Cost.** None that showed.
+
+**Left.** The bounds for holds, kept events, answers and relays still add up to more than the 256 MiB set aside for them. No run has filled them all at once.
+
+[NF3](NF3-parts.md) has its own account.

@@ -6,18 +6,21 @@
 // Package frontier makes every decision, and this one has the goroutines, timers and connections. It keeps to these rules:
 //
 //   - The map is asked about an answer only after the store has given it, and so is the retention point.
+//   - No tick is believed while the map has gone unheard for long.
 //   - A Reader takes a key only from a store that the frontier has followed for it.
 //   - Each store has its own scans and connections, so a dead one delays only those who need its keys.
 //   - Long answers and batches are charged to a pool, in which slow ones give way to quick ones.
 package capture
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -26,6 +29,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // Cluster is the part of a *client.Client that this package uses.
@@ -63,6 +67,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Output  frontier.Output
 	Regions RegionMemory
+	// Unheard is that of timeouts.Default if it is 0.
+	Unheard time.Duration
 }
 
 // Capture fills a frontier from the stores. Its caller uses all of that but the streams.
@@ -83,6 +89,10 @@ type Capture struct {
 	// attachedAt is in Unix nanoseconds.
 	attachedAt atomic.Int64
 
+	// heard is the latest time given to heardAt. It is changed under hearing.
+	hearing sync.Mutex
+	heard   atomic.Pointer[time.Time]
+
 	// limit is the memory that regions have now.
 	fitting sync.Mutex
 	limit   int64
@@ -94,11 +104,17 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
+	config.Unheard = cmp.Or(config.Unheard, timeouts.Default.Unheard)
 	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true), askingMap: semaphore.NewWeighted(askedParts)}
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}
 	c.started, c.starting, c.limit = wake.NewSignal(), semaphore.NewWeighted(startingStores), config.Regions.Own
+	c.heard.Store(new(time.Now()))
+	c.LacksMap = c.lacksMap
+	if config.Regions.Backlog > 0 {
+		c.LimitBacklog(config.Regions.Backlog)
+	}
 	c.fit()
 	return c
 }

@@ -233,13 +233,15 @@ func (c *testCluster) Stores(context.Context) (stores []client.Store, _ error) {
 
 func (c *testCluster) WatchMap(ctx context.Context, _ client.MapWatch, apply func(client.MapUpdate) error) error {
 	for {
+		update := client.MapUpdate{Position: 1}
 		select {
-		case update := <-c.updates:
-			if err := apply(update); err != nil {
-				return err
-			}
+		case update = <-c.updates:
+		case <-time.After(200 * time.Millisecond):
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if err := apply(update); err != nil {
+			return err
 		}
 	}
 }
@@ -331,7 +333,12 @@ func startCaptureWithin(tb testing.TB, cluster Cluster, after region.Timestamp, 
 		r.expired = append(r.expired, keys.Clone())
 	}
 	logger := slog.New(slog.NewTextHandler(&r.lost, nil))
-	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, Regions: memory, Output: frontier.Output{Expired: onExpired, Changes: func(encoded []byte) {
+	// Most tests tick once, and a stall of the machine must not have that passed over.
+	unheard := time.Hour
+	if _, deaf := cluster.(*deafCluster); deaf {
+		unheard = 0
+	}
+	r.Capture = New(Config{Unheard: unheard, Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, Regions: memory, Output: frontier.Output{Expired: onExpired, Changes: func(encoded []byte) {
 		changes, _ := feedwire.ReadChanges(nil, encoded)
 		r.mu.Lock()
 		defer r.mu.Unlock()

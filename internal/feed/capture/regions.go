@@ -15,9 +15,9 @@ const (
 	complainEvery = 5 * time.Second
 )
 
-// Lender has memory to spare, or not.
+// Lender gives regions memory at once, and takes it back from subscribers if it must: those cannot be served without them.
 type Lender interface {
-	TryAcquire(bytes int64) bool
+	Seize(bytes int64)
 	Release(bytes int64)
 }
 
@@ -26,21 +26,23 @@ type RegionMemory struct {
 	// Own is always to be had. The rest, up to Most in all, is borrowed from Lender while it is needed.
 	Own, Most int64
 	Lender    Lender
+	// Backlog is the room that frontier.LimitBacklog is given.
+	Backlog int64
 	// Short is called while keys stand still for want of memory, with about how many regions there are, and how many more bytes they need.
 	Short func(regions, lacking int64)
 }
 
 // fit borrows memory ahead of the regions, and gives back what they have freed.
 func (c *Capture) fit() {
+	c.fitting.Lock()
+	defer c.fitting.Unlock()
 	memory := c.config.Regions
 	if memory.Lender == nil {
 		return
 	}
-	c.fitting.Lock()
-	defer c.fitting.Unlock()
 	wanted := c.RegionBytes() + borrowedBytes
-	for c.limit < wanted && c.limit+borrowedBytes <= memory.Most && memory.Lender.TryAcquire(borrowedBytes) {
-		c.limit += borrowedBytes
+	for ; c.limit < wanted && c.limit+borrowedBytes <= memory.Most; c.limit += borrowedBytes {
+		memory.Lender.Seize(borrowedBytes)
 	}
 	for ; c.limit-borrowedBytes >= max(wanted, memory.Own); c.limit -= borrowedBytes {
 		memory.Lender.Release(borrowedBytes)

@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,8 @@ type roster struct {
 	group   *errgroup.Group
 	// relist is for the stores, and recheck for the regions.
 	relist, recheck wake.Signal
+	// missed counts the times that the watch has missed changes, and madeUp how many of those a listing has followed.
+	missed, madeUp atomic.Uint64
 
 	mu    sync.Mutex
 	links map[uint64]*link
@@ -57,45 +60,6 @@ func (f *roster) listStores(ctx context.Context) error {
 		}
 		if !wake.Sleep(ctx, relistPause) || !f.relist.Wait(ctx, relistInterval) {
 			return ctx.Err()
-		}
-	}
-}
-
-func (f *roster) watchMap(ctx context.Context) error {
-	return f.capture.config.Cluster.WatchMap(ctx, client.MapWatch{ChangesOnly: true}, func(update client.MapUpdate) error {
-		if f.learn(update); update.Clear {
-			f.capture.MissedReports()
-			f.recheck.Raise()
-		}
-		f.capture.Reported(update.Regions...)
-		return nil
-	})
-}
-
-// listRegions makes up for the changes that the watch has missed.
-func (f *roster) listRegions(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-f.recheck:
-		}
-		for left := f.capture.Attached(); len(left) > 0; {
-			spans, err := firstRegions(ctx, f.capture.config.Cluster, left[0])
-			if len(spans) == 0 || err != nil {
-				if !wake.Sleep(ctx, relistPause) {
-					return ctx.Err()
-				}
-				continue
-			}
-			for i := range spans {
-				if !spans[i].IsGap() {
-					f.capture.Listed(&spans[i].Region)
-				}
-			}
-			if left[0].Start = spans[len(spans)-1].Range.End; len(left[0].Start) == 0 || !left[0].EndsAfter(left[0].Start) {
-				left = left[1:]
-			}
 		}
 	}
 }

@@ -70,7 +70,9 @@ func (w *world) addFeed() *feed {
 
 func (w *world) addFeedWith(output func(*feed) frontier.Output) *feed {
 	f := &feed{world: w, links: make([]*link, len(w.nodes)), keys: make([]capturedKey, len(allKeys))}
-	f.frontier = frontier.New(output(f))
+	if f.frontier = frontier.New(output(f)); lacksRoom(w.t) {
+		f.frontier.LimitBacklog(0)
+	}
 	for _, n := range w.nodes {
 		f.streams = append(f.streams, f.frontier.Follow(n.id, func(frontier.Lane) {}))
 	}

@@ -116,7 +116,10 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 		a.shelved.add(asked.Keys, fresh)
 		return
 	case asked.Purpose == storewire.List:
-		a.offer(keys)
+		if lacking := a.claimPart(part, keys); lacking || a.to.cause() == InTransit {
+			a.offer(keys)
+		}
+		return
 	case part.Outcome == storewire.Released:
 		a.want(a.scan.lane, keys, owned)
 	case part.Outcome == storewire.Slow:
@@ -128,11 +131,18 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 		a.applyRead(part, keys)
 		return
 	}
-	if a.to.cause() != InTransit {
-		for z, keys := range a.frontier.zonesIn(keys) {
-			z.claim(keys, claimant{source: a.source, rank: part.Rank, answered: part.Rank.IsKnown()})
-		}
+	a.claimPart(part, keys)
+}
+
+// claimPart claims some of its keys, unless they have left. It reports whether any of those are not the store's yet.
+func (a *attaching) claimPart(part *storewire.Part, keys region.Range) (lacking bool) {
+	if a.to.cause() == InTransit {
+		return false
 	}
+	for z, keys := range a.frontier.zonesIn(keys) {
+		lacking = z.claim(keys, claimant{source: a.source, rank: part.Rank, answered: part.Rank.IsKnown()}) || lacking
+	}
+	return lacking
 }
 
 // applyRead applies some of a part that has been read, or has expired, in stretches of which the map says one thing.
@@ -204,6 +214,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 	if rest, some := after(keys, a.found[len(a.found)-1].keys); some {
 		a.want(a.scan.lane, rest, owned)
 	}
+	crowded := len(a.found) > 1 && !a.hasRoomForHolds(z, keys)
 	for _, t := range a.found {
 		had := a.frontier.sources.at(t.source)
 		left := a.to.cause() == InTransit
@@ -214,8 +225,9 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		if to == nil {
 			continue
 		}
+		// To take only the keys between holds that do not fit would keep two borders for each.
 		later := a.laterOn(t.keys, to)
-		if !a.replaceHolds(z, t.keys, later) {
+		if crowded && !z.pieces.Around(t.keys).Equal(t.keys) || !a.replaceHolds(z, t.keys, later) {
 			a.postpone(keys)
 			continue
 		}
@@ -233,8 +245,8 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			t.mark = 0
 		}
 		z.pieces.Set(t.keys, piece{
-			source: to.slot, floor: t.stood, rank: z.keep(a.rank), mark: t.mark,
-			forked: t.forked && (!a.isNamed() || to != a.source), unnamed: unsettled && !a.isNamed() && (t.unnamed || had.store != a.store),
+			source: to.slot, floor: z.neededFloor(t.keys, t.stood, to), rank: z.keep(a.rank), mark: t.mark,
+			forked: t.forked && (!a.isNamed() || to != a.source), naming: a.namingOf(t.piece, unsettled),
 		})
 		for i := range later {
 			if event := &later[i]; event.Kind == storewire.Commit && event.Timestamp > t.stood {
@@ -245,6 +257,14 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 	if a.flush(); a.to.cause() == CatchingUp {
 		a.want(a.scan.lane, keys, owned)
 	}
+}
+
+// namingOf returns that of a piece once the store has it.
+func (a *attaching) namingOf(p piece, unsettled bool) naming {
+	if unsettled && !a.isNamed() && (p.naming != agreed || a.frontier.sources.at(p.source).store != a.store) {
+		return unnamed
+	}
+	return agreed
 }
 
 // laterOn returns the live events that follow the answer for keys, if they go to the stream's source.
@@ -264,7 +284,7 @@ func within[T any](keys region.Range, items []T, keyOf func(*T) []byte) []T {
 // replaceHolds gives keys those of the part in hand, as later events have left them, if there is room.
 func (a *attaching) replaceHolds(z *zone, keys region.Range, later []storewire.Event) (fit bool) {
 	var holds holdtree.Tree
-	for _, hold := range within(keys, a.part.Holds, func(hold *holdtree.Hold) []byte { return []byte(hold.Key) }) {
+	for _, hold := range within(keys, a.part.Holds, keyOfHold) {
 		holds.Set(hold)
 	}
 	for i := range later {

@@ -2,6 +2,7 @@ package frontier
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
@@ -46,6 +47,8 @@ type claims struct {
 	// stores has each once. One lies in room.
 	stores []claimant
 	room   [1]claimant
+	// stretches counts those that have them, in any zones.
+	stretches atomic.Int32
 }
 
 func (c *claims) all() []claimant {
@@ -91,15 +94,28 @@ func (z *zone) editClaims(keys region.Range, edit func(*claims)) {
 		case next.equal(old):
 			last = old
 		default:
-			last = next
+			last = next.shared()
 		}
 		return last
 	})
 }
 
+// shared returns claims that are alike, if they are one store's offer and its last made the same. Most in a takeover do.
+func (c *claims) shared() *claims {
+	if len(c.stores) != 1 || c.stores[0].answered || c.mapped.number != 0 {
+		return c
+	}
+	offered := &c.stores[0].share.offered
+	if last := offered.Load(); c.equal(last) {
+		return last
+	}
+	offered.Store(c)
+	return c
+}
+
 // countClaims keeps claimBytes, and each stream's count, current as stretches of claims come and go.
 func (f *Frontier) countClaims(c *claims, delta, bytes, ends int) {
-	if c != nil {
+	if c != nil && c.stretches.Add(int32(delta)) == int32(max(delta, 0)) { // It is their first stretch, or their last.
 		bytes += delta * (claimsBytes + len(c.stores)*claimantBytes + len(c.mapped.earlier.all())*wordBytes)
 	}
 	if bytes != 0 {
@@ -193,8 +209,8 @@ func (z *zone) markForked(keys region.Range, giver uint64) {
 	}
 }
 
-// claim is for keys that a store owns, as of its stream's position. So a Leave will end it.
-func (z *zone) claim(keys region.Range, c claimant) {
+// claim is for keys that a store owns, as of its stream's position. So a Leave will end it. It reports whether it lacks any.
+func (z *zone) claim(keys region.Range, c claimant) (lacking bool) {
 	z.unlist(keys)
 	z.markBack(keys, c.store)
 	for part, p := range z.pieces.Pieces(keys) {
@@ -203,7 +219,9 @@ func (z *zone) claim(keys region.Range, c claimant) {
 		}
 		z.addClaim(part, c)
 		z.frontier.sources.at(p.source).challenge(part)
+		lacking = true
 	}
+	return lacking
 }
 
 // isStoppedBy reports whether claims keep the keys that the stream has at a rank from following its ticks.
@@ -224,7 +242,7 @@ func (s *Stream) holdChallenged() {
 			if !z.mayHave(s.source) {
 				continue
 			}
-			found := z.vaguelyClaimed(keys, s.source)
+			found := append(z.vaguelyClaimed(keys, s.source), z.overruledOn(keys, s.source)...)
 			for keys, claims := range z.claims.Pieces(keys) {
 				if claims == nil {
 					continue

@@ -17,7 +17,7 @@ func (s *Stream) postpone(keys region.Range) {
 	}
 	s.waiting.add(keys, offered)
 	s.source.waits.Store(true)
-	if s.waiting.bytes > offerRoom {
+	if s.waiting.bytes > s.frontier.wantedRoom() {
 		s.waiting = rangeSet{}
 		s.source.lost.addAll()
 	}

@@ -49,6 +49,10 @@ type Output struct {
 
 // Frontier tracks the keys that have been started.
 type Frontier struct {
+	// LacksMap reports whether reports have gone unheard for so long that no keys may advance. Ticks are then passed over,
+	// and answers wait. It may be set only before the frontier is used.
+	LacksMap func() bool
+
 	out Output
 
 	// Streams share mu for each call, and it guards the next seven.
@@ -77,7 +81,9 @@ type Frontier struct {
 	pieceBytes, pieceLimit atomic.Int64
 	// claimBytes is what the claims take. They keep no keys from being attached, since that is what ends them.
 	claimBytes atomic.Int64
-	vague      vagueClaims
+	// wantedBytes is what the ranges take that are wanted of all stores, and backlogRoom bounds both.
+	wantedBytes, backlogRoom atomic.Int64
+	vague                    vagueClaims
 	// holdBytes is what the holds took at the last Advance.
 	holdBytes atomic.Int64
 	zoning
@@ -89,8 +95,7 @@ type piece struct {
 	source uint32
 	// forked says that a store has released them against the map's word. No handover proves anything until the map names their store.
 	forked bool
-	// unnamed says that they went to their source's store while the map named another.
-	unnamed bool
+	naming naming
 	// mark stands for claims that there was no room for.
 	mark mark
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
@@ -99,6 +104,17 @@ type piece struct {
 	// rank is that with which the source's store had the keys.
 	rank keptRank
 }
+
+// naming is what the map has said of a piece's store.
+type naming uint8
+
+const (
+	agreed naming = iota
+	// unnamed keys went to their source's store while the map named another.
+	unnamed
+	// overruled keys have had a report that there was no room for. See backlog.go.
+	overruled
+)
 
 // start is how keys came to be captured: from after, when the newest tick was at.
 type start struct {
@@ -110,10 +126,11 @@ type start struct {
 
 // New returns a frontier that captures nothing yet.
 func New(out Output) *Frontier {
-	f := &Frontier{out: out, captured: keymap.New(start{}, nil)}
+	f := &Frontier{LacksMap: func() bool { return false }, out: out, captured: keymap.New(start{}, nil)}
 	f.version.Store(1)
 	f.vague.ranges = map[*source]region.Range{}
 	f.Limit(math.MaxInt64)
+	f.LimitBacklog(math.MaxInt64 / claimShares)
 	f.sources.all.Store(new([]*source))
 	f.sources.add(0, Unclaimed, 0) // stopped
 	f.sources.add(0, Unclaimed, 0) // unclaimed
@@ -195,6 +212,7 @@ func (s *Stream) stop(keys region.Range) {
 	s.triage()
 	s.forget(keys)
 	s.shelved.remove(keys)
+	s.countWanted()
 	if len(s.tickets) > 0 {
 		s.wake(Backlog)
 	}

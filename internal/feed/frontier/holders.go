@@ -34,13 +34,15 @@ const (
 	Replaced
 	// TooManyWrites keys have more open writes than there is room for.
 	TooManyWrites
+	// NoMap keys wait, as all do, for the feed server to hear the map again.
+	NoMap
 )
 
 // String returns the cause in words.
 func (c Cause) String() string {
 	return [...]string{
 		"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up",
-		"offered by two stores", "feed server out of memory", "the map does not name the store", "too many open writes",
+		"offered by two stores", "feed server out of memory", "the map does not name the store", "too many open writes", "the feed server is behind the map",
 	}[c]
 }
 
@@ -97,11 +99,13 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 // causeOf returns why a key of a source stands where it does.
 func (z *zone) causeOf(s *source, key []byte) Cause {
 	switch claims := z.claims.At(key); {
+	case s.cause() == Ticking && z.frontier.LacksMap():
+		return NoMap
 	case s.cause() == Unclaimed && z.frontier.Full():
 		return NoMemory
 	case s.cause() == Unclaimed && len(claims.all()) > 1:
 		return Disputed
-	case s.cause() == Disputed && claims.report().namesAnother(s.store):
+	case s.cause() == Disputed && (claims.report().namesAnother(s.store) || z.pieces.At(key).naming == overruled):
 		return Replaced
 	default:
 		return s.cause()

@@ -3,6 +3,7 @@ package frontier
 import (
 	"quarry.example/quarry/internal/changefeed/holdtree"
 	"quarry.example/quarry/internal/changefeed/storewire"
+	"quarry.example/quarry/region"
 )
 
 // A store is full once its holds take takenPerFree times what all stores have left free of holdRoom. So whatever it takes,
@@ -85,6 +86,23 @@ func (s *Stream) admitHolds(bytes int) bool {
 	}
 	return true
 }
+
+// hasRoomForHolds reports whether some keys' holds could be replaced by all those of the part in hand.
+func (a *attaching) hasRoomForHolds(z *zone, keys region.Range) bool {
+	if a.frontier.fullnessOf(a.store) == nil {
+		return true
+	}
+	old := z.holds.Cut(keys)
+	grown := -old.Bytes()
+	z.holds.Paste(keys.Start, old)
+	for _, hold := range within(keys, a.part.Holds, keyOfHold) {
+		grown += holdtree.BytesOf(len(hold.Key))
+	}
+	a.admitHolds(0) // That brings spareUsed up to date.
+	return grown <= 0 || a.spareUsed+grown <= spareHoldBytes
+}
+
+func keyOfHold(hold *holdtree.Hold) []byte { return []byte(hold.Key) }
 
 // admitEvent is admitHolds for a Hold or Unhold.
 func (s *Stream) admitEvent(z *zone, event *storewire.Event) bool {

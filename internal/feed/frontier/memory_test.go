@@ -11,16 +11,10 @@ import (
 )
 
 func TestRegionBytesAreWhatTheHeapHolds(t *testing.T) {
-	live := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
 	c := newCluster(t, 60, 100_000)
-	counted, with := c.RegionBytes(), live()
+	counted, with := c.RegionBytes(), liveBytes()
 	c.Frontier, c.stores = nil, nil
-	require.InEpsilon(t, with-live(), counted, 0.1)
+	require.InEpsilon(t, with-liveBytes(), counted, 0.1)
 	runtime.KeepAlive(c)
 }
 

@@ -20,22 +20,18 @@ func meanBytes(parts []storewire.Part) (total int) {
 	return total / max(len(parts), 1)
 }
 
-// share is what the sources of one stream have in common: the bytes of the stretches that they claim.
-type share struct{ claimed atomic.Int64 }
+// share is what the sources of one stream have in common: the bytes of the stretches that they claim, and the last offer's claims.
+type share struct {
+	claimed atomic.Int64
+	offered atomic.Pointer[claims]
+}
 
 func (s *share) claimBytes() int { return int(s.claimed.Load()) }
 
 // boundOffers has the store list its ranges again if too many are wanted. Its claims stand.
 func (s *Stream) boundOffers() {
 	s.boundClaims()
-	wanted := len(s.offers)
-	for i := range s.lanes {
-		wanted += s.lanes[i].wanted.bytes + s.lanes[i].preparedBytes
-	}
-	for _, scan := range s.scans {
-		wanted += scan.void.bytes
-	}
-	if wanted <= offerRoom {
+	if s.countWanted(); s.wantedBytes <= s.frontier.wantedRoom()+s.waiting.bytes {
 		return
 	}
 	for _, scan := range s.scans {
@@ -47,6 +43,21 @@ func (s *Stream) boundOffers() {
 	s.swamped = true
 }
 
+// countWanted brings the stream's part of the frontier's wantedBytes up to date.
+func (s *Stream) countWanted() {
+	wanted := len(s.offers) + s.waiting.bytes
+	for i := range s.lanes {
+		wanted += s.lanes[i].wanted.bytes + s.lanes[i].preparedBytes
+	}
+	for _, scan := range s.scans {
+		wanted += scan.void.bytes
+	}
+	if wanted != s.wantedBytes {
+		s.frontier.wantedBytes.Add(int64(wanted - s.wantedBytes))
+		s.wantedBytes = wanted
+	}
+}
+
 // relist replaces all that is wanted of the store by a list of its ranges.
 func (s *Stream) relist() {
 	s.offers, s.shelved, s.waiting = nil, rangeSet{}, rangeSet{}
@@ -56,6 +67,7 @@ func (s *Stream) relist() {
 		s.lanes[i].takePrepared(len(s.lanes[i].prepared))
 	}
 	s.want(Backlog, region.Range{}, survey)
+	s.countWanted()
 }
 
 // hearOffer takes in a live one.
@@ -64,7 +76,7 @@ func (s *Stream) hearOffer(keys region.Range) {
 	prepared := false
 	for z, part := range s.frontier.zonesIn(keys) {
 		z.claim(part, claimant{source: s.source, since: s.source.tick.get()})
-		prepared = !s.swamped && part.Equal(keys) && s.prepare(z, keys)
+		prepared = !s.swamped && s.frontier.hasRoomToPrepare() && part.Equal(keys) && s.prepare(z, keys)
 	}
 	if s.swamped {
 		s.want(Backlog, region.Range{}, survey)

@@ -77,11 +77,11 @@ func (d doubt) yields(part *storewire.Part) bool {
 func (z *zone) doubtOf(s *source, p piece, claims *claims, through region.Timestamp) doubt {
 	had, rank := z.frontier.sources.at(p.source), z.rankOf(p)
 	d := doubt{level: vacant, rank: rank, tick: had.tick.get(), giver: had.store}
-	d.unnamed = (p.unnamed || had.store != s.store) && claims.report().leader != s.store
+	d.unnamed = (p.naming == unnamed || had.store != s.store) && claims.report().leader != s.store || p.naming == overruled
 	switch {
 	case had.slot == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
-	case p.mark != 0 && (p.mark != markOf(s.store) || p.forked):
+	case p.mark != 0 && (p.mark != markOf(s.store) || p.forked), p.naming == overruled:
 		d.level = contested
 	case had.store == s.store:
 		d.level = own
@@ -147,7 +147,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 			return a.lent
 		}
 		return nil
-	case !a.asked && d.unnamed:
+	case !a.asked && d.unnamed, at.naming == overruled && z.overruledIn > a.scan.reports:
 		a.unasked = append(a.unasked, at.keys)
 		return nil
 	case !named:

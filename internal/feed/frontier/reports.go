@@ -66,11 +66,23 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 		for _, at := range found {
 			switch had := f.sources.at(at.source); {
 			case at.source == stopped, had.slot == unclaimed && !forUnclaimed:
-			case had.store != r.Leader, had.wake == nil, z.reportsAnother(at.keys, r.Leader):
+			case had.store == r.Leader && had.wake != nil && !z.reportsAnother(at.keys, r.Leader):
+				z.raiseRank(at, claim.rank)
+			case had.slot != unclaimed && !f.hasRoomForReports():
+				z.overrule(at.keys, had, claim.number)
+			default:
 				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)
 			}
 		}
+	}
+}
+
+// raiseRank is for keys that the map names their own store for. The pieces of a merge then join. It cuts none.
+func (z *zone) raiseRank(at standing, reported storewire.Rank) {
+	if rank := z.rankOf(at.piece); rank.IsKnown() && reported.Above(rank) && z.pieces.Around(at.keys).Equal(at.keys) {
+		at.rank = z.keep(reported)
+		z.pieces.Set(at.keys, at.piece)
 	}
 }
 

@@ -116,7 +116,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 		scan.Through = storewire.WithPromises
 	}
 	if in != Slow {
-		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges, offerRoom/4/max(s.partBytes, 1))
+		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges, f.listRoom()/max(s.partBytes, 1))
 	}
 	room := min(lane.ranges(), scan.MaxParts)
 	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]needed, 0, room)
@@ -171,7 +171,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case scan.full(false):
 					return part.Start
 				case !began.captured, s.awaits(began):
-				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || listedBytes > offerRoom/4):
+				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || listedBytes > f.listRoom()):
 					s.shelved.add(part, n)
 				case isFresh:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{need: fresh, doubt: doubt{level: contested}})
@@ -328,7 +328,7 @@ func (s *Stream) AfterFinish(scan *Scan, f func()) {
 }
 
 func (s *Stream) ready(scan *Scan) bool {
-	return scan.answer != nil && scan.answer.Position <= s.cursor.Position
+	return scan.answer != nil && scan.answer.Position <= s.cursor.Position && !s.frontier.LacksMap()
 }
 
 func (s *Stream) wakeIfReady(scan *Scan) {

@@ -40,6 +40,8 @@ type Stream struct {
 	offers []byte
 	lanes  [Lanes]lane
 	share  *share
+	// wantedBytes is what the frontier has counted for those, and for the keys that are waiting.
+	wantedBytes int
 	// swamped says that its offers have been forgotten, and that no more are wanted until it answers a scan.
 	swamped bool
 	// offeredAt is the position of its last offer, and blurredThrough what that was when claims last became vague.
@@ -86,6 +88,7 @@ func (s *Stream) Close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(other *Stream) bool { return other == s })
+	f.wantedBytes.Add(-int64(s.wantedBytes))
 	f.vague.end(s.source)
 	s.source.retire()
 	s.retireStill()
@@ -200,6 +203,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		if s.wantDeferred(); s.apart != nil && s.settled() {
 			s.apart, s.regions = nil, nil
 		}
+		s.countWanted()
 	case storewire.Offer, storewire.Leave:
 		// Relays pass on the moves of all keys. The others' would all queue for the lock of one zone.
 		if !s.frontier.capturesAny(event.Keys) {
@@ -311,11 +315,11 @@ func (s *Stream) tick(now region.Timestamp) {
 	f := s.frontier
 	s.flush()
 	s.retireStill()
-	if now > s.source.tick.get() {
+	if now > s.source.tick.get() && !f.LacksMap() {
 		s.holdChallenged()
 		s.recent[s.ticks%silentTicks], s.ticks = now, s.ticks+1
+		s.source.tick.raise(now)
 	}
-	s.source.tick.raise(now)
 	f.newest.raise(now)
 	if f.first.get() == 0 { // Even an exchange that fails takes the word from the other cores.
 		f.first.value.CompareAndSwap(0, uint64(now))

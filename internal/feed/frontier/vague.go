@@ -113,9 +113,10 @@ func (z *zone) vaguelyClaimed(keys region.Range, s *source) (found []standing) {
 	return found
 }
 
-// boundClaims keeps the store's claims within offerRoom. Past that, only the first half of it stays exact.
+// boundClaims keeps the store's claims within its room. Past that, only the first half of it stays exact.
 func (s *Stream) boundClaims() {
-	if s.share.claimBytes() <= offerRoom {
+	room := s.frontier.claimRoom()
+	if s.share.claimBytes() <= room {
 		return
 	}
 	vague := &s.frontier.vague
@@ -133,7 +134,7 @@ func (s *Stream) boundClaims() {
 			case z.isOutranked(keys, c, claims.report()):
 			case c.source != s.source:
 				z.markPieces(keys, c)
-			case exact < offerRoom/2:
+			case exact < room/2:
 				exact += bytesOf(keys)
 				continue
 			default:
@@ -230,7 +231,7 @@ func (s *Stream) wantIfFree(owned region.Range) {
 	}
 	for z, keys := range s.frontier.zonesIn(owned) {
 		in := Lane(z.lane.Load())
-		if in == Backlog || s.lanes[in].wanted.bytes > offerRoom/8 {
+		if in == Backlog || s.lanes[in].wanted.bytes > s.frontier.listRoom()/2 {
 			continue
 		}
 		if first, p := firstPiece(z.pieces, keys); s.lacks(p) && !s.frontier.vague.rival(s.store, first, p.mark) {

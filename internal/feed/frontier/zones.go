@@ -56,6 +56,9 @@ type zone struct {
 	sources tally
 	changed []uint32
 	size    int
+	// overruled counts the pieces that are, and overruledIn is the number of the last report that made any so.
+	overruled   int
+	overruledIn uint64
 	// grown is by how many bytes its pieces have grown, since any moment.
 	grown   int
 	touched bool
@@ -114,6 +117,9 @@ func (z *zone) count(p piece, delta, bytes, _ int) {
 		z.grown += bytes
 		z.frontier.pieceBytes.Add(int64(bytes))
 	}
+	if p.naming == overruled {
+		z.overruled += delta
+	}
 	if z.size += delta; z.size > zonePieces {
 		z.touch()
 	}
@@ -128,7 +134,7 @@ func (z *zone) countFor(slot uint32, pieces int32) {
 	}
 }
 
-// refill replaces all the pieces, and does for them what count does for one. counts has a zero for each of their slots.
+// refill replaces all the pieces, and does for them what count does for one. None may be overruled. counts has a zero for each of their slots.
 func (z *zone) refill(starts [][]byte, pieces []piece, counts []int32) {
 	z.frontier.pieceBytes.Add(int64(z.pieces.Refill(starts, pieces)))
 	slots := 0
@@ -138,7 +144,7 @@ func (z *zone) refill(starts [][]byte, pieces []piece, counts []int32) {
 		}
 	}
 	old := z.sources
-	z.size, z.sources = len(pieces), tally{}
+	z.size, z.sources, z.overruled = len(pieces), tally{}, 0
 	z.sources.rebuild(slots)
 	for slot, count := range counts {
 		if count > 0 {
@@ -215,6 +221,7 @@ func (f *Frontier) cut(key []byte) *zone {
 	ranks := left.takeLongRanks()
 	left.addLongRanks(left.usedRanks(ranks))
 	right.addLongRanks(right.usedRanks(ranks))
+	right.overruledIn = left.overruledIn
 	right.lane.Store(left.lane.Load())
 	f.file(right.keys, right)
 	f.spent += right.size
@@ -241,6 +248,7 @@ func (f *Frontier) mergeIfSmall(right *zone, limit int) {
 	left.givers.Join(right.givers)
 	left.addLongRanks(right.takeLongRanks())
 	left.holds.Paste(right.keys.Start, right.cutHolds(right.keys))
+	left.overruledIn = max(left.overruledIn, right.overruledIn)
 	left.touch()
 	if left.keys.End, left.next, right.pieces = right.keys.End, right.next, nil; left.next != nil {
 		left.next.previous = left
@@ -280,25 +288,7 @@ func (f *Frontier) tidy() {
 	for f.tidyCredit += tidyPieces; f.tidyCredit > 0; {
 		z := f.tidied
 		z.mu.Lock()
-		held, untidy := z.holds.Lowest(z.keys), false
-		passed := func(p piece) bool { return p.floor != 0 && p.floor <= min(held, f.sources.at(p.source).tick.get()) }
-		ownSlot := func(p piece) uint32 {
-			if s := f.sources.at(p.source); s.slot != unclaimed && !s.retired.Load() {
-				return s.slot
-			}
-			return p.source
-		}
-		for _, p := range z.pieces.Pieces(z.keys) {
-			untidy = untidy || passed(p) || ownSlot(p) != p.source
-		}
-		if untidy {
-			z.pieces.Update(z.keys, func(p piece) piece {
-				if p.source = ownSlot(p); passed(p) {
-					p.floor = 0
-				}
-				return p
-			})
-		}
+		z.tidy()
 		f.tidyCredit -= z.size + 4
 		z.mu.Unlock()
 		if f.tidied = z.next; z.next == nil {
@@ -306,4 +296,28 @@ func (f *Frontier) tidy() {
 		}
 		f.mergeIfSmall(z, zonePieces/4)
 	}
+}
+
+func (z *zone) tidy() {
+	var untidy []standing
+	for keys, p := range z.pieces.Pieces(z.keys) {
+		s, tidied := z.frontier.sources.at(p.source), p
+		if s.slot != unclaimed && !s.retired.Load() {
+			tidied.source = s.slot
+		}
+		if tidied.floor = z.neededFloor(keys, p.floor, s); tidied != p {
+			untidy = append(untidy, standing{keys: keys, piece: tidied})
+		}
+	}
+	for _, at := range untidy {
+		z.pieces.Set(at.keys, at.piece)
+	}
+}
+
+// neededFloor returns 0 for a floor that keys have passed on a source. Otherwise each open write would keep two borders.
+func (z *zone) neededFloor(keys region.Range, floor region.Timestamp, s *source) region.Timestamp {
+	if floor == 0 || floor <= s.tick.get() && floor <= z.holds.Lowest(keys) {
+		return 0
+	}
+	return floor
 }

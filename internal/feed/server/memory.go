@@ -44,7 +44,8 @@ func (b Budget) Runtime() int64 { return b.Total - max(b.Total/8, 96<<20) }
 func (b Budget) rest() int64 { return b.Total - b.Log*3/2 - captureReserve }
 
 // Of restParts, regions have ownParts to themselves, and may borrow up to mostParts from the subscribers.
-const restParts, ownParts, mostParts = 17, 3, 8
+// Keys that wait to be attached have room for backlogParts of their claims, and as much for their ranges.
+const restParts, ownParts, mostParts, backlogParts = 17, 3, 8, 2
 
 func (b Budget) serving() int64 { return b.rest() / restParts * (restParts - ownParts) }
 
@@ -59,7 +60,7 @@ func (b Budget) questions() int64 { return b.share() - b.Hosted() }
 
 func (b Budget) regions(subscribers capture.Lender, logger *slog.Logger) capture.RegionMemory {
 	part := b.rest() / restParts
-	return capture.RegionMemory{Own: ownParts * part, Most: mostParts * part, Lender: subscribers, Short: func(regions, lacking int64) {
+	return capture.RegionMemory{Own: ownParts * part, Most: mostParts * part, Backlog: backlogParts * part, Lender: subscribers, Short: func(regions, lacking int64) {
 		// The log takes an eighth of whatever is added.
 		needed := b.Total + lacking*restParts/mostParts*8/7
 		logger.Error("feeds stand still, since this server has no memory for more regions: raise --memory, or add servers",

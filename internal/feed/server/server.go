@@ -167,7 +167,7 @@ func newServer(config Config) *Server {
 	})
 	if config.Stores == nil {
 		regions := budget.regions(memory.Of(0), config.Logger)
-		config.Stores = &realStores{config: capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger, Regions: regions}}
+		config.Stores = &realStores{config: capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger, Regions: regions, Unheard: config.Timeouts.Unheard}}
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())

@@ -29,6 +29,8 @@ type Set struct {
 	Stranded time.Duration
 	// Replicas is how long a question waits for the replicas, before the server looks for another way.
 	Replicas time.Duration
+	// Unheard is how far behind the map a server may be, and still believe the stores' ticks.
+	Unheard time.Duration
 }
 
 // Default is the Set of a server that is given none.
@@ -36,5 +38,8 @@ var Default = From(feedwire.Failure)
 
 // From returns the timeouts that go with a failure timeout.
 func From(failure time.Duration) Set {
-	return Set{Failure: failure, Detour: failure / 6, Hedge: failure / 6, Prompt: failure / 30, Stuck: failure / 4, Stranded: failure / 3, Replicas: failure / 3}
+	return Set{
+		Failure: failure, Detour: failure / 6, Hedge: failure / 6, Prompt: failure / 30, Stuck: failure / 4, Stranded: failure / 3, Replicas: failure / 3,
+		Unheard: failure * 10 / 3,
+	}
 }

@@ -1,0 +1,15 @@
+# JL2: a feed server kept the borders of merged regions
+
+**Found by** a model acting as a tester, with real servers.
+
+**How it showed.** Regions moved to a store and were merged there. With 512 MiB and keys of 1,000 bytes, feeds stood still for good after 116,500 merges, on a map of 1,500 regions.
+
+**Cause.** A piece kept the rank at which it was attached, and only equal pieces join. A report by the keys' own store changed nothing.
+
+**Fix.** Such a report, heard or listed, raises the rank of each piece that it covers whole. It cuts none, so at most one old border is left for each live one.
+
+**Result.** 126 to 136 MiB throughout 160,000 merges.
+
+**Test.** `TestTheBordersOfMergedRegionsAreForgotten`, in `internal/feed/frontier`.
+
+**Cost.** One more search for a report that raises a rank.
