@@ -11,8 +11,10 @@ It cannot once its resolved timestamp has risen, since the old stream would repe
 
 During its contents it can go back too, until the new stream has given any (`TestAFeedGoesBackDuringItsContentsToo`).
 
-**Limit.** Such a subscriber still expires if it loses its server, as the manual says, or moves within a long value, which `go run ./test/known KF5` shows.
-The old stream would go on with the second half, and the first has been dropped. Keeping it would cost a gathering server a whole value for each subscriber. Not moving would leave the subscriber on a server that has stalled.
+**Inside a long value** it could not go back, since the first half was dropped at the move. Keeping a copy would cost a gathering server a whole value for each subscriber, and not moving would leave the subscriber on a server that has stalled.
+Now the half is simply not dropped until the new server has answered. If that is an expiry, the old stream finishes the value (`TestAFeedThatMovedInALongValueGoesBackToFinishItIfItHasExpired`). The feed's other keys wait for that one round trip.
+
+**Limit.** A subscriber that is behind the retention point still expires if it loses its server, as the manual says. So does one that moves inside a long value in the second before its new server hears of the point.
 
 **Cost.** One more probe in such a race, and two streams for a moment after each.
 

@@ -175,7 +175,8 @@ func (f *Feed) Accepted(now time.Time) (bool, error) {
 
 // Read returns the next message, if there is one. It is valid until the next call, and may be empty. An error other than ErrTorn is final.
 func (f *Feed) Read(now time.Time) (m feedwire.Message, some bool, err error) {
-	if f.review(now); f.torn && f.err == nil {
+	f.review(now)
+	if f.settleLeftInParts(now); f.torn && f.err == nil {
 		f.torn = false
 		return m, false, ErrTorn
 	}
@@ -199,6 +200,8 @@ func (f *Feed) Read(now time.Time) (m feedwire.Message, some bool, err error) {
 // is catching up has few changes to hold until they are resolved.
 func (f *Feed) readable() []*piece {
 	switch {
+	case f.leftInParts():
+		return nil
 	case f.inParts != nil:
 		f.byResolved = append(f.byResolved[:0], f.inParts)
 	case f.inContents:

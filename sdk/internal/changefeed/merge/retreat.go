@@ -18,15 +18,36 @@ func (f *Feed) keepRetreat(places []place) {
 	first, end := f.piecesIn(keys)
 	for _, p := range f.pieces[first:end] {
 		kept := *p
-		// Half a change cannot be taken up again.
-		if kept.race = nil; f.inParts == p || slices.ContainsFunc(places, func(to place) bool { return to.has(p) }) {
+		if kept.race = nil; slices.ContainsFunc(places, func(to place) bool { return to.has(p) }) {
 			kept.stream = nil
-		} else {
-			p.stream = nil
+		} else if p.stream = nil; f.inParts == p {
+			f.inParts = &kept
 		}
 		left = append(left, &kept)
 	}
 	f.retreats = append(f.retreats, left)
+}
+
+// leftInParts reports whether the feed has moved in the middle of a change, and may yet go back to finish that. Nothing is read meanwhile.
+func (f *Feed) leftInParts() bool { return f.inParts != nil && !slices.Contains(f.pieces, f.inParts) }
+
+// settleLeftInParts gives that change up, once the new streams have been answered with anything but an expiry.
+func (f *Feed) settleLeftInParts(now time.Time) {
+	if !f.leftInParts() {
+		return
+	}
+	first, end := f.piecesIn(f.inParts.keys)
+	unanswered := false
+	for _, p := range slices.Clone(f.pieces[first:end]) {
+		if accepted := f.check(p, now); !f.leftInParts() {
+			return
+		} else if !accepted && p.stream != nil {
+			unanswered = true
+		}
+	}
+	if !unanswered {
+		f.hangUp(f.inParts)
+	}
 }
 
 // retreat is neighbouring pieces, as they were when they were left.
