@@ -32,7 +32,10 @@ and one took 22 s to calm before any fault. Their seeds and programs held with h
 
 **A second cause,** traced in `-big`: [the first window of history spanned the whole backlog](../delivery/feed-history.md#the-first-window), so a sink that was restarted every few seconds never saved a checkpoint.
 With that mended the sinks gain a minute in 30 s, where three of four had gained 0 to 15 s, and one 64. `-big` still missed on busy cores, where the checker's own webhook is the limit, and about half of what came were repeats.
-A window is never cut while the stores give it under eight times as fast as it was written. That may be why one checkpoint still stood for 55 s, and `go run ./test/known OR1` shows it.
+A window is never cut while the stores give it under eight times as fast as it was written. That may be why one checkpoint still stood for 55 s.
+One long wait for a store that was away was enough to make them seem so slow, in every life of such a sink. So a first window that has given 16 MiB is now cut to an eighth, whatever the pace (`TestSoDoesOneThatFirstWaitsLongForAStoreInEachLife`).
+If the stores really are that slow to visit, the windows double back, which costs three more passes. Leaving the longest wait out of the pace was not built: a large map's cost can be one long wait too.
+What is left is overload, of which [KF31](KF31.md) has the case.
 
 **Capture can be what is behind.** `-shards -held -stripe 1 -splits -for 70s -seed 1431` missed at 7b21d5d0, on 16 cores shared by 250 runnable threads. Nothing was lost or wrong.
 Thirty seconds after the storm, all six servers had keys that were 35 to 62 s behind: with no store yet, in transit, or held by a transaction. It was one run, and was not traced or repeated.

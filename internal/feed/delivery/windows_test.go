@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,15 +81,32 @@ func TestASlowReaderOfLongHistoryIsResolvedEarly(t *testing.T) {
 
 // A sink that keeps being restarted goes on from its last resolved timestamp.
 func TestAReaderWhoseEveryLifeIsShorterThanAWindowCatchesUp(t *testing.T) {
+	restartAfter(t, 16<<20, 0)
+}
+
+// The wait makes the stores look so slow that a short window would never catch up.
+func TestSoDoesOneThatFirstWaitsLongForAStoreInEachLife(t *testing.T) {
+	restartAfter(t, 24<<20, 20*time.Second)
+}
+
+func restartAfter(t *testing.T, lifeBytes int, firstWait time.Duration) {
 	onBench(t, func(t *testing.T, b *bench) {
-		const keys, seconds, valueBytes, lifeBytes = 64, 64, 16 << 10, 16 << 20
-		b.sessions.Past.WindowBytes = 4 * lifeBytes
+		const keys, seconds, valueBytes = 64, 64, 16 << 10
+		var wait atomic.Int64
+		b.beforeYield = func(ctx context.Context, _ *region.Change) error {
+			if pause := time.Duration(wait.Swap(0)); pause > 0 {
+				wake.Sleep(ctx, pause)
+			}
+			return ctx.Err()
+		}
+		b.sessions.Past.WindowBytes = 64 << 20
 		value, saved, sent := make([]byte, valueBytes), logBase-seconds*history.Grain, 0
 		for i := range region.Timestamp(keys * seconds) {
 			b.stored = append(b.stored, region.Change{Key: []byte{byte(i / seconds)}, Value: value, Timestamp: saved + (i%seconds+1)*history.Grain})
 		}
 		for saved < logBase {
 			require.Less(t, sent, 3*keys*seconds*valueBytes)
+			wait.Store(int64(firstWait))
 			sub, err := b.admit(b.ctx, &quarryv1.SubscribeRequest{After: uint64(saved), Direct: true}, new(session.Sender), func() {})
 			require.NoError(t, err)
 			for room, end := make([]byte, 0, framedBytes), sent+lifeBytes; sent < end && saved < logBase; time.Sleep(time.Millisecond) {

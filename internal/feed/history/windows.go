@@ -19,6 +19,8 @@ const (
 	slowWindow, slowShare = 10 * time.Second, 16
 	// firstBytes is the most that a first window gives before it is cut.
 	firstBytes = 4 << 20
+	// Once it has given heavyBytes it is cut to one part in heavyShare, however slow the stores seem. One may only have been away.
+	heavyBytes, heavyShare = 16 << 20, 8
 )
 
 // Windows chooses the stretches of time in which a session reads history. Each is read in key order, and resolved
@@ -67,12 +69,16 @@ func (w *Windows) ShortenWindow(floor, through region.Timestamp, usual int) regi
 	if first {
 		bytes = min(bytes, firstBytes)
 	}
-	if w.Given < bytes || w.pace(floor, through) < 2*goodPace {
+	slow := w.pace(floor, through) < 2*goodPace
+	if w.Given < bytes || slow && (!first || w.Given < heavyBytes) {
 		return through
 	}
 	// Each halving repeats what was given, and a reader that is restarted meanwhile has gained nothing. Each doubling gives it a resolved timestamp.
 	if first {
 		w.reach = w.shortest(floor)
+	}
+	for slow && w.reach > max(Grain, (through-floor)/heavyShare) {
+		w.reach /= 2
 	}
 	for w.earlier, w.Given = w.earlier+w.Given-bytes/4, bytes/4; w.reach > Grain && (w.reachEnd(floor) >= through || w.reach >= through-floor); {
 		w.reach /= 2
