@@ -18,7 +18,7 @@ A gateway can still be slow or short of cores, so the client has the last word.
 - A client with half a window unanswered goes direct for a second. Either its messages are full without a gateway, or the gateway is behind. So it never refuses its own lookups for a gateway's sake. It does the same when a gateway refuses it, or has answered no lookup for half a second. The first try lacked that last rule, and a few lookups then waited a minute on gateways that answered only pings.
 - A rival that does not win a race gives the next to another, and one of the rivals is direct. Making the direct way the first rival was simpler, but one slow follower would then take half of all routers off the gateways.
 - The first try passed over rivals that were shunned, and so could race the direct way to a slow follower for good. An existing test caught that.
-- **Reports stay on gateways that are all slow.** A gateway holds a message for up to 8 ms by design, so the direct way would win races on a good day, and 6,000 stores would each gain by what ruins all of them.
+- **Reports go direct only once four probes in a row through gateways have each taken 50 ms,** and return at the first that has not. A gateway holds a message for up to 8 ms by design, so the direct way would win races on a good day, and 6,000 stores would each gain by what ruins all of them.
 
 ## A replica's turns
 
@@ -40,3 +40,5 @@ With 200 routers and 20,000 lookups a second, one run each, the mean wait in ms 
 | 2 ms | Both | 43; 4 to 17 | 4 |
 
 None was refused. So a client is still worse off for the first two or three seconds, while links are dialled or races are run.
+
+When 120 ms were added to each of four gateways, 20 stores' heartbeats took 165 and 109 ms on average in the next two seconds, and then 1 ms. That is one run. Through gateways that all add less than 50 ms, they stay slow.

@@ -16,6 +16,9 @@ const (
 	dialSpread = time.Second
 	// resendAfter is how long TCP takes to miss the last packet of a quiet connection.
 	resendAfter = 200 * time.Millisecond
+	// A gateway holds writes back by design, so the direct way would win races on a good day, and thousands of stores would take it.
+	// They are offered it only once slowProbes in a row through gateways have each taken slowProbe.
+	slowProbe, slowProbes = 50 * time.Millisecond, 4
 )
 
 // Race is a probe to send on a way. It must do no harm, and for reads it must be one, since they wait for more than pings do.
@@ -32,6 +35,8 @@ type contest struct {
 	plan choice.Plan[Way]
 	// dialAt is when to connect to the rival, or zero.
 	dialAt time.Time
+	// slow counts the last probes through gateways, as far as each took slowProbe.
+	slow int
 }
 
 func (s *State) contest(forReads bool) *contest {
@@ -59,10 +64,16 @@ func (s *State) Raced(race Race, mended bool, now time.Time) {
 	if p := s.find(race.Way); p != nil {
 		p.racing, p.trip = false, min(p.trip, now.Sub(race.sent))
 	}
+	c := s.contest(race.ForReads)
+	if race.Gateway != "" && now.Sub(race.sent) >= slowProbe {
+		c.slow++
+	} else if race.Gateway != "" {
+		c.slow = 0
+	}
 	if mended {
 		now = now.Add(resendAfter)
 	}
-	s.contest(race.ForReads).Answered(race.number, race.Way, now)
+	c.Answered(race.number, race.Way, now)
 }
 
 // waysTo lists ways to replicas that are equally fit, the preferred first. Each differs from the one before
@@ -91,7 +102,7 @@ func (s *State) waysTo(replicas []*path, gateways bool, now time.Time) []Way {
 	return ways
 }
 
-// withDirectWay adds one without a gateway, after the first two, so that reads go round gateways that are all slow.
+// withDirectWay adds one without a gateway, after the first two, so that calls go round gateways that are all slow.
 func withDirectWay(ways []Way) []Way {
 	if slices.ContainsFunc(ways, func(way Way) bool { return way.Gateway == "" }) {
 		return ways
@@ -103,7 +114,7 @@ func withDirectWay(ways []Way) []Way {
 // pick returns the quickest way to one of replicas.
 func (s *State) pick(c *contest, replicas []*path, gateways bool, now time.Time) Choice {
 	ways := s.waysTo(replicas, gateways, now)
-	if c.Alternates = c == &s.reads && ways[0].Gateway != ""; c.Alternates {
+	if c.Alternates = (c == &s.reads || c.slow >= slowProbes) && ways[0].Gateway != ""; c.Alternates {
 		ways = withDirectWay(ways)
 	}
 	c.plan = c.Step(ways, now)

@@ -131,19 +131,37 @@ func TestAGatewayThatFreezesAgainAfterItsTrialIsLeftAsSoon(t *testing.T) {
 	}
 }
 
+func TestReportsGoRoundGatewaysThatAreAllFarTooSlowAndComeBack(t *testing.T) {
+	for seed := range uint64(6) {
+		w := newWorld(Config{Endpoints: []string{"r1"}, Seed: seed}, 3, 2+int(seed))
+		w.slower = 100 * time.Millisecond
+		w.run(time.Second, nil)
+		w.servers["r1"].slow = true
+		w.run(20*time.Second, func() { require.NotEmpty(t, w.orders.Leader.Gateway, "seed %d: the leader is what is slow", seed) })
+		w.servers["r1"].slow = false
+		w.slowGateways(true)
+		w.run(10*time.Second, nil)
+		w.run(time.Minute, func() { require.Empty(t, w.orders.Leader.Gateway, "seed %d", seed) })
+		w.slowGateways(false)
+		w.run(5*time.Minute, nil)
+		require.NotEmpty(t, w.orders.Leader.Gateway, "seed %d", seed)
+	}
+}
+
+func (w *world) slowGateways(slow bool) {
+	for _, gateway := range w.gateways {
+		w.servers[gateway].slow = slow
+	}
+}
+
 func TestReadsGoRoundGatewaysThatAreAllSlowAndComeBack(t *testing.T) {
 	for seed := range uint64(12) {
 		w := newWorld(Config{Endpoints: []string{"r1"}, Seed: seed}, 1+2*int(seed%3), 2+int(seed/3))
 		w.run(time.Second, nil)
-		setSlow := func(slow bool) {
-			for _, gateway := range w.gateways {
-				w.servers[gateway].slow = slow
-			}
-		}
-		setSlow(true)
+		w.slowGateways(true)
 		w.run(10*time.Second, nil)
 		w.run(time.Minute, func() { require.Empty(t, w.orders.Reader.Gateway, "seed %d", seed) })
-		setSlow(false)
+		w.slowGateways(false)
 		w.run(5*time.Minute, nil)
 		require.NotEmpty(t, w.orders.Reader.Gateway, "seed %d", seed)
 	}

@@ -50,7 +50,9 @@ type world struct {
 	asks   int
 	dials  int
 	// races are answered at their times.
-	races  map[Race]time.Time
+	races map[Race]time.Time
+	// slower is added to slowRace.
+	slower time.Duration
 	probed []string
 	guides []Guide
 	// calling says that the client makes framed calls.
@@ -133,7 +135,7 @@ func (w *world) step() {
 	}
 	for _, race := range w.orders.Races {
 		if w.races[race] = w.now; w.isSlow(race.Way) {
-			w.races[race] = w.now.Add(slowRace)
+			w.races[race] = w.now.Add(slowRace + w.slower)
 		}
 	}
 	for _, target := range w.orders.Probes {
