@@ -782,7 +782,8 @@ type ListFeedServersResponse struct {
 	// Servers that dropped off the list without stopping cleanly, until they return or are dismissed.
 	Missing []*FeedServer `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
 	// If not 0, the cluster was restored at this timestamp, without some store. The lost cluster may have handed out later ones
-	// too, so whoever goes on from such a one must name the cluster that gave it. It is 2^64-1 until a restored cluster has opened.
+	// too, so whoever goes on from such a one must name the cluster that gave it, unless it is the checkpoint of a subscription
+	// that they have resumed. It is 2^64-1 until a restored cluster has opened.
 	AmbiguousAfter uint64 `protobuf:"varint,5,opt,name=ambiguous_after,json=ambiguousAfter,proto3" json:"ambiguous_after,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -904,9 +905,10 @@ type Subscription struct {
 	Takeovers uint64 `protobuf:"varint,408,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// In answers, once it has takeovers: it has live workers, or a subscriber that saves on time and has not released it.
 	InUse bool `protobuf:"varint,409,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
-	// At most 64 bytes of a lone subscriber's own, which say what its destination held when the checkpoint was saved. From cluster
+	// A lone subscriber's own bytes, which say what its destination held when the checkpoint was saved. From cluster
 	// version 9, a save with a fencing token replaces it, unless it gives none or a lower checkpoint. A part's token sets the part's.
-	// All are cleared when another odd destination or another format is given.
+	// All are cleared when another odd destination or another format is given. Each may have its part's share of 1 MiB, and what is
+	// over 1 KiB counts with the subscription's keys. A worker's renewal is answered with only its own parts'.
 	Bookmark []byte `protobuf:"bytes,410,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	// In answers, with with_contents: if not 0, no change is later than the checkpoint and at or before this. So the resolved
 	// timestamp that ends the contents may be raised to it, and saving that ends them. One that is created from now has it.
