@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 )
@@ -42,7 +43,7 @@ const (
 func (c Cause) String() string {
 	return [...]string{
 		"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up",
-		"offered by two stores", "feed server out of memory", "the map does not name the store", "too many open writes", "the feed server is behind the map",
+		"offered by two stores", feedwire.CauseNoMemory, "the map does not name the store", "too many open writes", feedwire.CauseNoMap,
 	}[c]
 }
 
@@ -101,7 +102,7 @@ func (z *zone) causeOf(s *source, key []byte) Cause {
 	switch claims := z.claims.At(key); {
 	case s.cause() == Ticking && z.frontier.LacksMap():
 		return NoMap
-	case s.cause() == Unclaimed && z.frontier.Full():
+	case s.cause() == Unclaimed && z.frontier.Full(), s.cause() == InTransit && z.frontier.mayBeOverdrawn():
 		return NoMemory
 	case s.cause() == Unclaimed && len(claims.all()) > 1:
 		return Disputed

@@ -32,6 +32,11 @@ func (s *Stream) overdrawn() bool {
 	return taken > 0 && min(int64(s.cuts), taken) > overdraft-taken
 }
 
+// mayBeOverdrawn reports whether so much of it is taken that some store may be.
+func (f *Frontier) mayBeOverdrawn() bool {
+	return f.pieceBytes.Load()-f.pieceLimit.Load() > overdraft/2
+}
+
 func (s *Stream) countCuts(added int) {
 	if s.cuts = max(s.cuts+added, 0); !s.frontier.Full() {
 		s.cuts = 0

@@ -69,6 +69,7 @@ func TestKeysThatLeaveInVeryManyRangesTakeBoundedMemory(t *testing.T) {
 	c.attach(s, kept)
 	require.Less(t, c.RegionBytes(), int64(40<<20))
 	require.Less(t, c.Holders(kept[len(kept)-1], 1)[0].Resolved, c.now)
+	require.Equal(t, NoMemory, c.Holders(kept[len(kept)-1], 1)[0].Cause)
 
 	c.apply(s, storewire.Event{Kind: storewire.Leave})
 	c.apply(s, storewire.Event{Kind: storewire.Offer})

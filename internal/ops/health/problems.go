@@ -190,6 +190,10 @@ func (seen Observation) feedProblems(storesAreSilent bool) (problems []Problem) 
 		switch store := seen.silentHolder(feed); {
 		case feed.Err != nil:
 			problems = append(problems, FeedServers.problem("Feed server %s is unreachable.", feed.Address))
+		case isHeldBy(feed, feedwire.CauseNoMemory) && (!known || lag > maxFeedLag):
+			problems = append(problems, FeedServers.problem("Feed server %s has no memory for its regions, so feeds stand still. Raise its --memory, or add servers.", feed.Address))
+		case isHeldBy(feed, feedwire.CauseNoMap):
+			problems = append(problems, FeedServers.problem("Feed server %s is behind the map, so its feeds stand still. Check its way to the replicas.", feed.Address))
 		case store != 0 && (!known || lag > maxFeedLag):
 			if heldBy == 0 || lag > longestHeld {
 				heldBy, longestHeld = store, lag
@@ -220,6 +224,10 @@ func (seen Observation) feedProblems(storesAreSilent bool) (problems []Problem) 
 			server.GetAddress(), time.UnixMilli(server.GetHeardMillis()).UTC().Format(time.RFC3339)))
 	}
 	return problems
+}
+
+func isHeldBy(feed probe.Feed, cause string) bool {
+	return slices.ContainsFunc(feed.Lag.GetHolders(), func(h *quarryv1.Holder) bool { return h.GetCause() == cause })
 }
 
 // silentHolder returns the store that holds a feed server back, if the replicas do not hear from it either.

@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/probe"
 )
@@ -69,9 +70,13 @@ func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
 		FeedServers: {
 			"servers' state is unknown":    func(o *Observation) { o.Feeds, o.FeedsErr = nil, client.ErrUnavailable },
 			"Feed server f is unreachable": func(o *Observation) { o.Feeds[0] = probe.Feed{Address: "f", Err: client.ErrUnavailable} },
-			"not yet heard":                func(o *Observation) { o.Feeds[0].Lag.Status = &quarryv1.FeedStatusResponse{CapturedRanges: 1} },
-			"5s behind":                    heldBy(7),
-			"`quarry dismiss f:1`":         func(o *Observation) { o.Missing = []*quarryv1.FeedServer{{Address: "f:1"}} },
+			"no memory for its regions": func(o *Observation) {
+				o.Feeds[0].Lag = &quarryv1.LagResponse{Status: &quarryv1.FeedStatusResponse{CapturedRanges: 1}, Holders: []*quarryv1.Holder{{Cause: feedwire.CauseNoMemory}}}
+			},
+			"is behind the map":    func(o *Observation) { o.Feeds[0].Lag.Holders = []*quarryv1.Holder{{Cause: feedwire.CauseNoMap}} },
+			"not yet heard":        func(o *Observation) { o.Feeds[0].Lag.Status = &quarryv1.FeedStatusResponse{CapturedRanges: 1} },
+			"5s behind":            heldBy(7),
+			"`quarry dismiss f:1`": func(o *Observation) { o.Missing = []*quarryv1.FeedServer{{Address: "f:1"}} },
 		},
 	} {
 		for want, fail := range failures {

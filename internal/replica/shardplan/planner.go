@@ -33,6 +33,8 @@ const (
 	awaitPlans, busyLoad = 120, 300_000
 	// A map of largeMap regions takes seconds to attach. One that gains loadingRegions from one plan to the next is still being reported.
 	largeMap, loadingRegions = 500_000, 50_000
+	// A shard that has grown past crowdedRegions, and far past its share, may fill a server, which has two. It is cut without a trial.
+	crowdedRegions = 2_500_000
 )
 
 // Planner is safe for concurrent use. The zero value is ready.
@@ -101,12 +103,16 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 	p.known = cmp.Or(p.known, weightOf(idle))
 	// Shards that were cut from part of a map are not worth catching up with.
 	grown := weightOf(idle) > (1+leastGainShare)*p.known+leastGain
-	if !complete || p.mixed || loading || len(servers) > len(table.GetShards()) || !grown && catchingUp {
-		return nil
-	}
 	var present [][]byte
 	for _, held := range table.GetShards() {
 		present = append(present, held.GetRange().GetStart())
+	}
+	if even := load.cut(len(servers)); grown && idle.heaviest(present) > max(crowdedRegions*regionCost, overloadShare*idle.heaviest(even)) {
+		p.known = weightOf(idle)
+		return p.adopt(table, even, servers)
+	}
+	if !complete || p.mixed || loading || len(servers) > len(table.GetShards()) || !grown && catchingUp {
+		return nil
 	}
 	if len(p.candidate) != len(servers) || !beats(p.candidate, present, load) || !repays(p.candidate, present, load, idle) {
 		p.candidate, p.wins, p.tried = load.stepFrom(present), 0, weightOf(idle)

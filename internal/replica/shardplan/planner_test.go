@@ -276,13 +276,13 @@ func TestNewcomersWaitWhileALargeMapIsAttached(t *testing.T) {
 	require.Len(t, c.shares, len(all))
 }
 
-func TestNoShardsAreCutWhileTheMapIsLoaded(t *testing.T) {
+func TestNoShardsThatFitAreCutWhileTheMapIsLoaded(t *testing.T) {
 	c := newCluster(t, 8, rand.New(rand.NewPCG(5, 6)).Uint64)
 	c.rate = 0
 	c.run(1)
-	for i := range uint64(64) {
-		c.regions = append(c.regions, region.Part{Range: region.Range{Start: binary.BigEndian.AppendUint64(nil, i<<40)}, Regions: 300_000})
-		c.directory.Regions += 300_000
+	for i := range uint64(40) {
+		c.regions = append(c.regions, region.Part{Range: region.Range{Start: binary.BigEndian.AppendUint64(nil, i<<40)}, Regions: 60_000})
+		c.directory.Regions += 60_000
 		require.Zero(t, c.run(1))
 	}
 	require.Equal(t, 1, c.run(20))
