@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -90,7 +91,11 @@ func (m *moment) checkDated(at region.Timestamp, limits client.RetentionLimits) 
 	if limits.BehindFrom == 0 || at <= limits.BehindFrom || lasts && m.ago != nil || !lasts && at >= limits.BehindUntil {
 		return nil
 	}
-	return fmt.Errorf("the replicas' clocks jumped, or disagreed after a restart, so timestamps may then have been behind the date, and this time does not say which changes followed it: "+
+	if limits.BehindFrom == 1 {
+		return errors.New("the replicas' clocks have jumped ahead since then, so this time does not say which changes followed it: " +
+			"give a timestamp instead, such as the last that you have seen resolved, or begin again with --contents")
+	}
+	return fmt.Errorf("the replicas' clocks disagreed after a restart, so timestamps may then have been behind the date, and this time does not say which changes followed it: "+
 		"give a timestamp instead, such as %d, which is from before that", limits.BehindFrom)
 }
 

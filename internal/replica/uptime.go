@@ -25,11 +25,8 @@ type stopwatch struct {
 
 // tick returns the payload of one, which tells of the doubts that are new.
 func (w *stopwatch) tick(doubts quorumtime.Doubts) []byte {
-	var slowSince int64
-	if doubts.Jumps != w.doubts.Jumps {
-		slowSince = max(doubts.SlowSince, 1)
-	}
-	return wire.AppendUints(nil, uint64(w.uptime), rules.Bit(doubts.Stamps != w.doubts.Stamps), uint64(slowSince))
+	doubted, jumped := doubts.Stamps != w.doubts.Stamps, doubts.Jumps != w.doubts.Jumps
+	return wire.AppendUints(nil, uint64(w.uptime), rules.Bit(doubted), rules.Bit(jumped))
 }
 
 // look takes the uptime that had been applied by now. A tick carries no time over, since a lease of three must last two whole periods.

@@ -6,12 +6,15 @@
 
 **Cause.** [Doubts of the time](OT1-feeds.md) were noted only after a restart. Timestamps stand still while the clocks are behind, and nothing recorded that.
 
-**Fix.** When most clocks jump ahead, the leader's next tick records that timestamps may have been behind since they were last set back, or since its process began. Times in between are refused, with a timestamp to use.
+**Fix.** When most clocks jump ahead, the leader's next tick records that all earlier timestamps may have been behind. Starts from a time before the jump are refused.
 
-**Rejected.** Doubting from the step back on: that step may as well have set fast clocks right, and the doubt would then have no end.
+| Option | Why not |
+|---|---|
+| Doubt from the step back on | That step may as well have set fast clocks right, and the doubt would then have no end |
+| Refuse only the times since the leader saw the clocks set back | Built first. The same tester hid the step behind a rolling restart (GR7), and clocks can be slow from the start |
 
-**Cost.** A wrong jump ahead looks the same, as does a lone replica on a machine that slept, so earlier times are refused after those too.
+**Cost.** A wrong jump ahead looks the same, as does a lone replica on a machine that slept, so earlier times are refused after those too. Three runs of freezes and kills with right clocks caused no refusal.
 
-**Left.** The record takes up to a second, and is lost if the leader changes in it. Clocks that were slow before the leader's process began, or that are slewed, cannot be noticed.
+**Left, as GR8.** The record takes up to a second, and is lost if the leader changes in it. Clocks that are slewed, or set right while every replica is stopped, cannot be told from time that has passed.
 
 **Test.** `TestNoFeedStartsFromATimeAtWhichMostClocksWereSetBack`.

@@ -57,16 +57,20 @@ func TestNoFeedStartsFromATimeAtWhichMostClocksWereSetBack(t *testing.T) {
 		offset, err := c.Client.ClockOffset(t.Context())
 		return err == nil && offset < -30*time.Second
 	}, harness.Patience, 10*time.Millisecond)
-	then := time.Now()
+	then, resolved := time.Now(), c.Timestamp()
+	for _, p := range c.Replicas {
+		p.Stop()
+		require.NoError(t, p.Start())
+		c.WaitHealthy()
+	}
 	for _, clock := range c.clocks {
 		clock.Step(time.Minute)
 	}
-	var limits client.RetentionLimits
 	require.Eventually(t, func() bool {
-		limits, _ = c.Client.RetentionLimits(t.Context())
+		limits, _ := c.Client.RetentionLimits(t.Context())
 		return limits.BehindUntil.Time().After(then)
 	}, harness.Patience, 10*time.Millisecond)
 
-	harness.Fails(t, fmt.Sprint("give a timestamp instead, such as ", uint64(limits.BehindFrom)), c.Aimed("subscription", "create", "late", "--after", then.Format(time.RFC3339Nano))...)
-	c.Quarry("subscription", "create", "advised", fmt.Sprint("--after=", limits.BehindFrom))
+	harness.Fails(t, "clocks have jumped ahead", c.Aimed("subscription", "create", "late", "--after", then.Format(time.RFC3339Nano))...)
+	c.Quarry("subscription", "create", "advised", fmt.Sprint("--after=", uint64(resolved)))
 }

@@ -27,8 +27,6 @@ type Clock struct {
 	// agreed says that a majority of the clocks has borne last out since this process began, so that it lacks no time.
 	agreed bool
 	doubts Doubts
-	// setBackAt is when the time was last set back, on the monotonic clock.
-	setBackAt time.Duration
 }
 
 // Doubts tell of stamps that may have been behind the date by more than Lateness.
@@ -37,9 +35,7 @@ type Doubts struct {
 	// cannot be told from a right one beside a fast one.
 	Stamps uint64
 	// Jumps counts the times that most clocks jumped ahead, which may have been to set them right.
-	// SlowSince is the stamp from which they may have been slow, before the last.
-	Jumps     uint64
-	SlowSince int64
+	Jumps uint64
 }
 
 // origin returns what a clock read when the monotonic one was at 0. It does not round: the Clock keeps the latest of many
@@ -115,9 +111,6 @@ func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	if last := origin(stamp, elapsed); last.After(c.last) || stamp < c.followed {
 		c.last = last
 	}
-	if stamp < c.followed-Lateness.Milliseconds() {
-		c.setBackAt = elapsed
-	}
 	c.followed = stamp
 }
 
@@ -145,11 +138,10 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 		slices.SortFunc(known, time.Time.Compare)
 		reached, unpassed := known[len(known)-majority], known[majority-1]
 		if c.last.After(unpassed.Add(Lateness)) {
-			c.last, c.setBackAt = unpassed, elapsed
+			c.last = unpassed
 		}
 		if c.agreed && reached.After(c.last.Add(Lateness)) {
 			c.doubts.Jumps++
-			c.doubts.SlowSince = c.at(c.setBackAt)
 		}
 		c.last = later(c.last, reached)
 		c.agreed = c.agreed || unpassed.Sub(reached) <= Lateness

@@ -1,7 +1,6 @@
 package feeds
 
 import (
-	"cmp"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -13,15 +12,14 @@ import (
 type behind struct{ from, until region.Timestamp }
 
 // NoteClocks comes before a Tick, from version 9. doubted says that the leader has not been sure of the time since the last.
-// slowSince, unless 0, says that the clocks have just jumped ahead, and from when they may have been slow.
-func (t *Table) NoteClocks(s rules.Step, doubted bool, slowSince int64) {
+// jumped says that most clocks have jumped ahead. Nothing shows for how long they may have been slow.
+func (t *Table) NoteClocks(s rules.Step, doubted, jumped bool) {
 	b := &t.behind
 	if b.until != 0 && b.until < t.Retention {
 		*b = behind{}
 	}
-	if slowSince != 0 {
-		since := region.TimestampAt(time.UnixMilli(slowSince))
-		*b = behind{from: min(cmp.Or(b.from, since), since)}
+	if jumped {
+		*b = behind{from: 1}
 	}
 	switch {
 	case doubted && b.from == 0:
