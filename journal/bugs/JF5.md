@@ -11,6 +11,6 @@
 **What failed.** The second alone was the first fix. The outside checker then broke: it took a feed that starts at the first checkpoint to have the contents, as v0.8.0's SDK had said. So could a worker that empties its copy first.
 Reading the contents one timestamp later would have hidden a change that had that timestamp. Holding their end back until the feed moved on would have mixed changes into them.
 
-**Cost.** One timestamp, and two ways to say one thing. The Go client has since [come to need only one](NU7.md).
+**Cost.** One timestamp, and two ways to say one thing. [NU7](NU7.md) has since made the second rare.
 
 **Tests.** `TestContentsDoNotFollowTheirConfirmedEnd`, `TestEachPartOwesItsContentsUntilTheirEndIsConfirmed` and `TestNoWriteIsGivenTheTimestampThatEndsContents`.

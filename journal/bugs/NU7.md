@@ -6,15 +6,18 @@
 
 **Cause.** That timestamp was also the first checkpoint. A program that gives the checkpoint as `After` sends the same, and must get the contents.
 
-**Fix.** The contents now always end one timestamp later. In the past that one may be a change's, so the client holds the end back, and has a second feed read from the checkpoint up to its first resolved timestamp. It passes on only the changes of that one timestamp, and then the end.
+**Fix.** The contents now end one timestamp later. In the past that one may be a change's, so the client holds the end back, and has a second feed read from the checkpoint up to its first resolved timestamp. If no change has that one timestamp, it is the end. Otherwise the end is the checkpoint, and those changes and their timestamp follow at once.
 
 | Option | Verdict |
 |---|---|
 | Read the contents one timestamp later | A change of that timestamp would be folded into them, and a delete lost |
+| Give the changes of that timestamp before the end | Built first. Outside judges took them for contents, out of order or twice, six times in four minutes under load |
 | Give no resolved timestamp until the feed has passed the checkpoint | A whole backlog would come before the contents' end |
 | Have the replicas note that the end was handed out | Its subscriber may have died before it had stored anything |
 | Open the feed again after that end | It would have to reset the filter of repeats, the sorter and the previous values |
 
-**Cost.** Once for each such subscription, the contents' end waits for the history up to the next resolved timestamp, which is read twice. A change that is exactly one timestamp after the checkpoint comes before that end. Over gRPC a subscriber still says `contents_consumed`.
+**Cost.** Once for each such subscription, the contents' end waits for the history up to the next resolved timestamp, which is read twice. Over gRPC a subscriber still says `contents_consumed`.
+
+**What is left.** A change has the very next timestamp, and the subscriber ends between those two batches. No number then lies between the contents and that change, so its request is the same as that of one which has had nothing. Repeats are the safe answer. `go run ./test/known NU7` shows it.
 
 **Tests.** `TestContentsDoNotFollowAnEndThatWasNeverSaved` and `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents`.

@@ -13,9 +13,12 @@ import (
 type contentsEnd struct {
 	// at is 0 if no contents are owed.
 	at region.Timestamp
-	// reserved says that no change has that timestamp. If one may, a second feed looks for those while this one waits.
+	// reserved says that no change has that timestamp. If one may, a second feed looks for those while this one waits. If it finds
+	// any, the contents must end at the checkpoint after all, and the changes and that timestamp follow at once.
 	reserved, scouting bool
 	scout              *Subscription
+	// found is the scout's last batch, while that waits for the checkpoint to be given as resolved.
+	found Batch
 }
 
 // pastContents wraps read, which gives the feed's own batches, until that has passed the end.
@@ -64,11 +67,18 @@ func (s *Subscription) readScout() (Batch, error) {
 	if end.scout == nil {
 		return Batch{}, s.startScout()
 	}
-	batch, err := end.scout.Next()
-	if err != nil {
-		return Batch{}, context.Cause(end.scout.ctx)
+	batch := end.found
+	if end.found = (Batch{}); len(batch.Changes) == 0 {
+		var err error
+		if batch, err = end.scout.Next(); err != nil {
+			return Batch{}, context.Cause(end.scout.ctx)
+		}
 	}
 	batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp > end.at })
+	if len(batch.Changes) > 0 && s.told < s.options.After {
+		end.found = batch
+		return Batch{Resolved: s.options.After}, nil
+	}
 	if batch.Resolved < end.at {
 		return Batch{Changes: batch.Changes}, nil
 	}

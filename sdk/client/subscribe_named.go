@@ -26,6 +26,8 @@ type checkpointer struct {
 	// saved is the subscription as it was resumed, with this subscriber's token.
 	saved    NamedSubscription
 	consumed atomic.Uint64
+	// lone is false for a worker. One may take its part to owe the contents for as long as that is at the first checkpoint.
+	lone bool
 	// expiredAfter is 0 until the feed has found that changes after it are gone.
 	expiredAfter atomic.Uint64
 	// ttl is the last that any save was told, and shortened is raised when that falls.
@@ -72,7 +74,7 @@ func (s *Subscription) resumeNamed() error {
 			return err
 		}
 	}
-	s.named = &checkpointer{client: s.client, saved: saved, shortened: wake.NewSignal(), stopped: make(chan struct{})}
+	s.named = &checkpointer{client: s.client, saved: saved, lone: s.options.Part == nil, shortened: wake.NewSignal(), stopped: make(chan struct{})}
 	s.named.ttl.Store(int64(saved.TTL))
 	go func() {
 		defer close(s.named.stopped)
@@ -143,7 +145,7 @@ func subscriptionLost(err error) bool {
 func (c *checkpointer) save(ctx context.Context, release bool) error {
 	renewal := c.saved.Renewal(c.saved.FencingToken, region.Timestamp(c.consumed.Load()))
 	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release, ExpiredAfter: c.expiredAfter.Load()}
-	renewal.HistoryExpired = request.GetExpiredAfter() != 0
+	renewal.HistoryExpired, renewal.ContentsConsumed = request.GetExpiredAfter() != 0, renewal.Checkpoint != 0 && c.lone
 	saved, err := c.client.saveSubscription(ctx, renewal, request)
 	if saved.TTL != 0 && c.ttl.Swap(int64(saved.TTL)) > int64(saved.TTL) {
 		c.shortened.Raise()

@@ -172,24 +172,29 @@ func TestContentsDoNotFollowAnEndThatWasNeverSaved(t *testing.T) {
 		return changes, resolved
 	}
 	for i, options := range []client.SubscribeOptions{{Deduplicate: true}, {Transactions: true}, {Deduplicate: true, PreviousValues: true}} {
-		for checkpoint, inContents := range map[region.Timestamp]int{deleted - 2: 2, deleted - 1: 3} {
+		for checkpoint, throughNext := range map[region.Timestamp]int{deleted - 2: 2, deleted - 1: 3} {
 			all := []string{"a=1", "b=1", "a=", "b=2"}
 			options.Name, options.After, options.ManualCheckpoint = fmt.Sprint(i, "-", checkpoint), 0, true
 			c.Quarry("subscription", "create", options.Name, "--contents", fmt.Sprint("--after=", checkpoint))
 			first, err := c.Client.Subscribe(t.Context(), options)
 			require.NoError(t, err)
 			contents, end := read(first, 1)
-			require.Equal(t, all[:inContents], contents)
+			require.Equal(t, all[:2], contents)
+			if checkpoint+1 == deleted {
+				require.Equal(t, checkpoint, end, "no change is among the contents")
+				contents, end = read(first, deleted)
+				require.Equal(t, all[2:3], contents)
+			}
 			require.Equal(t, checkpoint+1, end)
 			rest, _ := read(first, last)
-			require.ElementsMatch(t, all[inContents:], rest)
+			require.ElementsMatch(t, all[throughNext:], rest)
 			require.NoError(t, first.Close())
 
 			options.After = end
 			second, err := c.Client.Subscribe(t.Context(), options)
 			require.NoError(t, err)
 			rest, _ = read(second, last)
-			require.ElementsMatch(t, all[inContents:], rest)
+			require.ElementsMatch(t, all[throughNext:], rest)
 			require.NoError(t, second.Close())
 		}
 	}
