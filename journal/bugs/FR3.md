@@ -19,3 +19,7 @@ Resetting only the stream would spare the connection, but gRPC gives a handler n
 **Cost.** The subscriber is sent again what followed its last resolved timestamp.
 
 **Tests.** `TestAStreamThatExpiresInALongValueEndsAlone` and `TestStreamsThatPauseInLongValuesOutlastTheLog`. The second replaces a test that expected the closed connection.
+
+**Why the rest stays.** Hosted streams now [put a long value in a file](../delivery/waiting-holds-nothing.md) before they begin its message, and so never fail inside one. The same was weighed for `Subscribe`, and not built.
+Those streams are 128, and these up to 20,000, so each stalled in a value of its own they would need 160 GB. With any smaller bound, a server must either make others wait for the stalled ones, or give up a value that it has begun, which is this bug.
+A subscriber that subscribes again, as it does after any broken stream, is told that it has expired.

@@ -22,6 +22,8 @@ The next store goes on from there, so a long history is read over several moves.
 The third row remains where `History` gets past no key before the release. A store that had deleted its history gives the same empty answer as one with no changes.
 Only a new obligation could tell them apart: to keep history until reads end. A hung read would then hold up the move.
 
+Nothing was built on a second look. In the case, every read begins after its keys were released, so no feed server could trust any of them. Having `Release` wait a while for reads would stall the node's own log, and only move the edge.
+
 ## The starved tests
 
 These ran under `-race`, unchanged, after the fix. None failed for want of a resolved timestamp.

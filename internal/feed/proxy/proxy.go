@@ -64,6 +64,8 @@ type Proxy struct {
 	merges bool
 	// err is a refusal of this server's own, which the subscriber should take to another.
 	err error
+	// lostAt is when a stream of its last broke.
+	lostAt time.Time
 	// begun is the change that the last message ended in the middle of, or nil.
 	begun *begunChange
 
@@ -94,7 +96,7 @@ func (h *Hub) NewProxy(request *quarryv1.SubscribeRequest, sender *session.Sende
 
 func (p *Proxy) follow(config merge.Config) *merge.Feed {
 	config.Directory, config.Network, config.Seed = &p.hub.source.Servers, p, rand.Uint64()
-	config.Unserved = p.unserved
+	config.Unserved, config.Lost = p.unserved, func(error) { p.lostAt = time.Now() }
 	return merge.New(config, time.Now())
 }
 

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"cmp"
+	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedwire"
@@ -45,6 +46,10 @@ func (p *Proxy) openRemote(server string, request *quarryv1.SubscribeRequest) me
 	h, after := p.hub, region.Timestamp(request.GetAfter())
 	if request.GetUnlessHistory() && h.source.Mesh.PassesOver(server) {
 		return refused{errSlowLink}
+	}
+	// A short stall makes a server quiet too. So that moves no stream, and only spares one that has broken a second wait.
+	if time.Since(p.lostAt) < h.source.Timeouts.Failure && h.source.Mesh.Quiet(server) {
+		return refused{merge.ErrSilent}
 	}
 	request.ClusterId = h.source.Cluster.ClusterID()
 	r := &remoteStream{proxy: p, request: request, crowd: h.enterCrowd(server, request), charged: remoteBytes, resolved: after}

@@ -29,6 +29,10 @@ var (
 	ErrShortLog = refusal.NotReady.Because("this feed server's log does not reach back that far")
 )
 
+// ErrSilent is for a Network to give in place of asking a server, if the feed has just lost another and this one is known to be silent.
+// Waiting for it to see new shards would then be of no use.
+var ErrSilent = refusal.Unavailable.Because("that feed server is silent too")
+
 // ErrAgain ends a Stream that should be opened again at the same server, at once.
 var ErrAgain = errors.New("the stream is to be opened again")
 
@@ -74,6 +78,8 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 	case errors.Is(err, ErrElsewhere) && p.indirect:
 		p.search = search{apart: true}
 	case errors.Is(err, ErrShortLog):
+	case errors.Is(err, ErrSilent):
+		f.trouble, p.search.began = err, earlier(p.search.began, now.Add(-dryAfter))
 	case errors.Is(err, ErrElsewhere):
 		f.trouble, p.retryAt = err, now.Add(shortestPause)
 	case errors.Is(err, refusal.Overloaded) && f.config.PreviousOf != nil:

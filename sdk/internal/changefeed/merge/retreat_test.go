@@ -131,6 +131,12 @@ func leaveSlowServerIn(t *testing.T, contents bool, verdict error) (*twoServers,
 }
 
 func (n *twoServers) follow(contents bool) *merge.Feed {
+	config := n.config()
+	config.Contents = contents
+	return merge.New(config, n.now)
+}
+
+func (n *twoServers) config() merge.Config {
 	middle := []byte("m")
 	var directory merge.Directory
 	directory.Update(&quarryv1.ListFeedServersResponse{
@@ -139,7 +145,7 @@ func (n *twoServers) follow(contents bool) *merge.Feed {
 			{Server: "a", Range: &quarryv1.KeyRange{End: middle}}, {Server: "b", Range: &quarryv1.KeyRange{Start: middle}},
 		}},
 	})
-	return merge.New(merge.Config{Keys: region.Range{End: middle}, After: region.TimestampAt(n.now), Contents: contents, Directory: &directory, Network: n}, n.now)
+	return merge.Config{Keys: region.Range{End: middle}, After: region.TimestampAt(n.now), Directory: &directory, Network: n}
 }
 
 func (n *twoServers) run(t *testing.T, feed *merge.Feed, steps int) {
