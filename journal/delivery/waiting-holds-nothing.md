@@ -38,6 +38,7 @@ The files are in the data folder, of whose disk the log leaves half free. They h
 | **A pool of their own, in which a newcomer ends the question that has longest sent nothing** | Chosen. It covers dead stores, hung reads, stalled readers and future timestamps alike |
 
 A client whose question is ended or refused asks about a quarter as many changes, after a pause. So a crowd on a hung store shrinks to a few bytes each.
+A holder cannot end the questions of one that has less, or a tenant that floods would end every slow read of the others.
 The question is ended on the newcomer's goroutine, since its own may be stuck in a socket. The pool is three quarters of what long values had.
 
 ## A dead store within a feed

@@ -43,7 +43,7 @@ func (s *Service) admit(ctx context.Context, request *quarryv1.SubscribeRequest,
 	case request.GetProbe():
 		return asReader(s.newProbe(request, sender))
 	case request.GetPreviousOf() != nil:
-		return s.questions.admit(wake, func() (reader, error) { return s.newReader(request, sender, wake) })
+		return s.questions.admit(request, wake, func() (reader, error) { return s.newReader(request, sender, wake) })
 	default:
 		return s.newReader(request, sender, wake)
 	}

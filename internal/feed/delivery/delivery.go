@@ -65,6 +65,7 @@ type grpcConn struct {
 func New(sessions *session.Registry, peers *feedconn.Pool, host *hosted.Host, bufferBytes int64) *Service {
 	s := &Service{
 		source: sessions.Source, sessions: sessions, host: host, grpcStreams: map[grpcConn]int{}, permits: newPermits(), passes: make(passes, sparePasses),
+		questions:     questions{held: map[fairshare.Claimant]int64{}},
 		framedBuffers: newSendBuffers(bufferBytes/8, framedBytes), grpcBuffers: newSendBuffers(bufferBytes/4, 32<<10),
 	}
 	for group := range s.early.due {

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/server/internal/feed/history"
 	"quarry.example/quarry/server/internal/feed/session"
@@ -20,12 +22,16 @@ type questions struct {
 	mu sync.Mutex // taken after a question's
 	// byUse has the one that has longest sent nothing first.
 	byUse list.List
+	// held is about how much memory each holder's have.
+	held map[fairshare.Claimant]int64
 }
 
 // question is a reader that any goroutine can end.
 type question struct {
-	of   *questions
-	wake func()
+	of       *questions
+	wake     func()
+	claimant fairshare.Claimant
+	bytes    int64
 	// The lock of the questions guards these two.
 	place *list.Element
 	used  time.Time
@@ -36,23 +42,25 @@ type question struct {
 }
 
 // admit calls open until that finds the memory, or no other question stands still.
-func (qs *questions) admit(wake func(), open func() (reader, error)) (reader, error) {
+func (qs *questions) admit(request *quarryv1.SubscribeRequest, wake func(), open func() (reader, error)) (reader, error) {
+	claimant := fairshare.Claimant(request.GetClaimant())
 	answers, err := open()
-	for errors.Is(err, session.ErrFull) && qs.endStillest() {
+	for errors.Is(err, session.ErrFull) && qs.endStillest(claimant) {
 		answers, err = open()
 	}
 	if err != nil {
 		return nil, err
 	}
-	q := &question{of: qs, wake: wake, answers: answers, used: time.Now()}
+	q := &question{of: qs, wake: wake, claimant: claimant, bytes: session.ChargeFor(request), answers: answers, used: time.Now()}
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	q.place = qs.byUse.PushBack(q)
+	qs.held[claimant] += q.bytes
 	return q, nil
 }
 
-func (qs *questions) endStillest() (ended bool) {
-	q := qs.stillest()
+func (qs *questions) endStillest(newcomer fairshare.Claimant) (ended bool) {
+	q := qs.stillest(newcomer)
 	if q != nil {
 		q.Dismiss()
 		q.wake()
@@ -60,11 +68,16 @@ func (qs *questions) endStillest() (ended bool) {
 	return q != nil
 }
 
-func (qs *questions) stillest() *question {
+// stillest passes over the holders that have less than the newcomer's. One that floods would otherwise end all their slow reads.
+func (qs *questions) stillest(newcomer fairshare.Claimant) *question {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	if first := qs.byUse.Front(); first != nil && time.Since(first.Value.(*question).used) >= history.StallTime {
-		return first.Value.(*question)
+	for place := qs.byUse.Front(); place != nil; place = place.Next() {
+		if q := place.Value.(*question); time.Since(q.used) < history.StallTime {
+			break
+		} else if qs.held[q.claimant] >= qs.held[newcomer] {
+			return q
+		}
 	}
 	return nil
 }
@@ -103,4 +116,7 @@ func (q *question) Dismiss() {
 	q.of.mu.Lock()
 	defer q.of.mu.Unlock()
 	q.of.byUse.Remove(q.place)
+	if q.of.held[q.claimant] -= q.bytes; q.of.held[q.claimant] == 0 {
+		delete(q.of.held, q.claimant)
+	}
 }
