@@ -42,3 +42,6 @@ With 200 routers and 20,000 lookups a second, one run each, the mean wait in ms 
 None was refused. So a client is still worse off for the first two or three seconds, while links are dialled or races are run.
 
 When 120 ms were added to each of four gateways, 20 stores' heartbeats took 165 and 109 ms on average in the next two seconds, and then 1 ms. That is one run. Through gateways that all add less than 50 ms, they stay slow.
+
+Beside 101 routers that each kept twelve lookups open on a real replica, a client that was part of the cluster and did the same got 12 times the others' mean for lookups of 128 keys, and 6 times for 2,000. That is one run, and less than half of all answers: twelve open calls probably do not ask for that much.
+On 32 machines, the workload that showed JV1 then had every lookup answered, and a lag of 5.2 s for a takeover of 5.1.
