@@ -38,6 +38,7 @@ var lobby = &accept.Lobby{Bytes: accept.DefaultLobbyBytes, Descriptors: accept.M
 type Server struct {
 	cluster uint64
 	stores  sync.Map // store ID to *Store
+	ports   sync.WaitGroup
 }
 
 // NewServer returns a server with no stores, which refuses feed servers of any other cluster.
@@ -80,9 +81,19 @@ func (s *Server) Listen(ctx context.Context, config ListenConfig) (string, error
 		}
 		s.serve(ctx, conn, denied)
 	})
-	go server.Serve(ctx)
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	s.ports.Add(1)
+	context.AfterFunc(ctx, func() {
+		defer s.ports.Done()
+		_ = server.Close() // Only the first call waits until the port is free.
+		stop()
+	})
+	go server.Serve(serving)
 	return server.Address(), nil
 }
+
+// Wait returns once the context of each Listen has ended, and its port is free.
+func (s *Server) Wait() { s.ports.Wait() }
 
 // ServeConn is for a node that shares its port with other protocols. It serves a connection from
 // which Protocol has been read, until either end stops or ctx ends, and closes it.

@@ -99,6 +99,7 @@ func (p *Process) Insist(call func() error) error {
 func (p *Process) Listen(config storefeed.ListenConfig, store *client.Store) (*storefeed.Server, error) {
 	server := storefeed.NewServer(p.Client.ClusterID())
 	address, err := server.Listen(p.Life, config)
+	p.Running.Go(server.Wait)
 	store.Address, store.InheritsExpiry = cmp.Or(store.Address, address), true
 	return server, err
 }
