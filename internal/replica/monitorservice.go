@@ -23,6 +23,10 @@ const mostLoadRanges = 64
 // monitorService holds the operations on what is observed and not saved.
 type monitorService struct{ storeService }
 
+// Each answer repeats a store's orders, and every replica encodes it. A store whose answer is over longAnswerBytes
+// is not asked to report more often for their sake, so that all answers come to about 100 MiB a second at most.
+const longAnswerBytes = 128 << 10
+
 // ReportStore keeps a store's load out of the log. That of a process which is refused does not count.
 func (s monitorService) ReportStore(ctx context.Context, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
 	load := request.GetLoad()
@@ -33,6 +37,9 @@ func (s monitorService) ReportStore(ctx context.Context, request *quarryv1.Repor
 	response, err := s.storeService.ReportStore(ctx, request)
 	if err == nil && load != nil {
 		response.WantsWarm = s.loads.Add(request.GetStore(), load)
+	}
+	if err == nil && proto.Size(response) > longAnswerBytes {
+		response.NextMillis = wire.StoreReportPeriod(s.state.StoreCount(), false).Milliseconds()
 	}
 	return response, err
 }

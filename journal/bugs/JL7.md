@@ -15,6 +15,14 @@ A limit on all orders' bytes would have been simpler, but would refuse what the 
 
 **Test.** `TestLargeTablesAreNotCopiedForASnapshot`, `TestListingOrdersCopiesNoKeys`.
 
+## The same orders on 600 stores
+
+The model that fixed this then gave the rated map's 600 stores 4,096 orders of 96 KiB, with borders of 16 KiB. On four shared cores the leader stopped applying at 3,400, and handed over four times.
+Stores report five times as often while orders are pending, and each answer repeats the store's orders: 330 MB a second, encoded by every replica between entries. Each look at an order also spelled out its region's keys.
+
+A store whose answer is over 128 KiB is now told to report at the pace of an idle cluster, so its next order can come up to five times later. Orders are compared with the map without keys.
+Leaving out the orders that a store has been told of would be better, but the store must then say which it has, and those of v0.8.0 do not. The test is `TestLongOrdersAreNotRepeatedAsOftenAsShortOnes`.
+
 ## A partial snapshot loaded
 
 A model that reviewed v0.8.0 read this, and it was so. A snapshot with a right checksum that lacked a section loaded without it, and one whose map was cut short had replaced the tables by then.

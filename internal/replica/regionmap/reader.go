@@ -74,6 +74,9 @@ func (r *Reader) Lookup(queries []region.Query, visit func(*region.Span)) {
 // ByID finds a region by its ID, if the map holds it.
 func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id, span) }
 
+// KeylessByID is ByID without the range.
+func (r *Reader) KeylessByID(id uint64, span *region.Span) bool { return r.view.KeylessByID(id, span) }
+
 // Scan calls visit with each region and gap that touches keys, whole and in key order, until it
 // returns false. visit must not look up other spans, and keys must not be borrowed from the Reader.
 func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {

@@ -13,6 +13,17 @@ func named(learners, lagging []uint64) func(*region.Report) {
 	return func(r *region.Report) { r.Roles = &region.Roles{Learners: learners, Lagging: lagging} }
 }
 
+func TestALookupWithoutKeysGivesAllTheRest(t *testing.T) {
+	s := newScene(t)
+	s.expect("saved", at(1, "a-z", 1, named([]uint64{4}, []uint64{2})))
+	want, got := s.region(1), region.Span{}
+	view := View{state: new(s.tree.Freeze())}
+	require.True(t, view.KeylessByID(1, &got))
+	want.Range = region.Range{}
+	require.Equal(t, want, got)
+	require.False(t, view.KeylessByID(2, &got))
+}
+
 func TestImpossibleRolesAreInvalidInAShortReportToo(t *testing.T) {
 	s := newScene(t)
 	s.expect("saved", at(1, "a-z", 1))

@@ -112,12 +112,29 @@ func (v *View) previous(key []byte, span *region.Span) bool {
 
 // ByID finds a region by its ID, if the map holds it.
 func (v *View) ByID(id uint64, span *region.Span) bool {
+	slot := v.find(id)
+	if slot != 0 {
+		v.bySlot(slot, span)
+	}
+	return slot != 0
+}
+
+// KeylessByID is ByID without the range, and so takes no longer for long keys.
+func (v *View) KeylessByID(id uint64, span *region.Span) bool {
+	slot := v.find(id)
+	if slot != 0 {
+		v.describe(span)
+	}
+	return slot != 0
+}
+
+// find returns a region's slot, and leaves its record in v.record, or returns 0.
+func (v *View) find(id uint64) uint32 {
 	slot := v.state.find(id, &v.record)
 	if slot == 0 || v.state.Sweeping && v.state.Keys.Tag(v.record.leaf) != 0 {
-		return false
+		return 0
 	}
-	v.bySlot(slot, span)
-	return true
+	return slot
 }
 
 // Scan calls visit with each region and gap that touches r, whole and in key order, until it
@@ -143,10 +160,9 @@ func (v *View) bySlot(slot uint32, span *region.Span) {
 	v.read(span)
 }
 
-// read describes the span at the cursor, and moves to the next one if there is one.
-func (v *View) read(span *region.Span) (more bool) {
-	c, r := &v.cursor, &v.record
-	v.state.records.Get(c.Slot, r)
+// describe gives all of the span in v.record but its range.
+func (v *View) describe(span *region.Span) {
+	r := &v.record
 	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
 	span.Bytes, span.Keys, span.HeardMillis, span.Unmeasured = r.bytes, r.keys, r.heard.millis(), r.heard.unmeasured()
 	span.Range, span.Peers, span.Roles, span.Leader = region.Range{}, nil, nil, 0
@@ -154,7 +170,13 @@ func (v *View) read(span *region.Span) (more bool) {
 		span.Peers, span.Roles = v.members.of(r, &v.state.peers, v.state.stores)
 		span.Leader = span.Peers[r.leaderPlace()]
 	}
-	if len(c.Key) > 0 {
+}
+
+// read describes the span at the cursor, and moves to the next one if there is one.
+func (v *View) read(span *region.Span) (more bool) {
+	c := &v.cursor
+	v.state.records.Get(c.Slot, &v.record)
+	if v.describe(span); len(c.Key) > 0 {
 		v.start = append(v.start[:0], c.Key...)
 		span.Range.Start = v.start
 	}

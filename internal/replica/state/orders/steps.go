@@ -316,7 +316,7 @@ func (t *Table) tookEffect(o *quarryv1.Order, now *quarryv1.Region) bool {
 	}
 }
 
-// stands says whether the map is as the order's present step needs it. If so, guardSpan has the order's region.
+// stands says whether the map is as the order's present step needs it. If so, guardSpan has the order's region, without its keys.
 func (t *Table) stands(o *quarryv1.Order) bool {
 	if o.GetReplaces() != nil {
 		return t.Recreations.StillLost(o)
@@ -328,7 +328,7 @@ func (t *Table) stands(o *quarryv1.Order) bool {
 func (t *Table) holds(guard *quarryv1.Region) (same bool) {
 	t.regions.Read(func(r *regionmap.Reader) {
 		span := &t.guardSpan
-		same = r.ByID(guard.GetId(), span) && span.Term == guard.GetTerm() &&
+		same = r.KeylessByID(guard.GetId(), span) && span.Term == guard.GetTerm() &&
 			span.Epoch == region.Epoch{Version: guard.GetEpoch().GetVersion(), ConfVer: guard.GetEpoch().GetConfVer()}
 		// The reader only lends them, and withPresentRoles needs them later.
 		span.Roles = span.Roles.Clone()
