@@ -19,4 +19,18 @@ for the last four rounds. The replica had between 864 and 1,886 MiB resident aft
 
 **Measured again,** with ten such rounds, in one run each. With keys that halved from 16,000 bytes to 2,000 and began again, the map stayed at 698 MiB and the replica's peak was 992.
 With short and long keys in turn, the map stayed at 940 and the peak was 1,376, from the fourth round on. That fits long leaves being mapped beside shared pages that lie free.
-Giving those pages back was not built: they are parts of huge pages, which the kernel would join again. `TestMA7_FreedMemoryServesLongKeys` shows that cause.
+Giving those pages back was not built: they are parts of huge pages, which the kernel would join again.
+
+**A second attempt,** by a model, with the tree and its index alone and a store at its quota of version 9. It filled the map and merged it away seven times, with 16 peers and keys of 3, 16,384, 3, 2,000, 16,384, 8,000 and 16,384 bytes.
+
+| | The map's peak |
+|---|---|
+| Pages of 64 KiB | 2,135 MiB |
+| Pages of 256 KiB | 1,565 MiB |
+
+A leaf of just over 32 KiB had a page to itself, so long keys took up to 1.8 times their length, and leaves of over 64 KiB were mapped beside those pages. Pages of 256 KiB hold any of them, and are shared.
+Merging 6 million regions also left 640 MB of tombstones, most of it in a Go map, which never shrinks. That is now in 256 parts, each copied when it is down to a quarter, so it goes back as they are compacted.
+The tests are `TestLongBlocksFillTheSamePagesWhateverTheirLength` and `TestAQueueOfTombstonesGivesItsMemoryBack`.
+
+**Still open.** What held the records of 6 million regions cannot hold keys, so a store that fills its quota both ways in turn takes 1.5 GiB, and for some minutes up to 0.8 more in tombstones. `TestMA7_FreedMemoryServesLongKeys` now shows that.
+Records never move, since readers take no lock. Charging a store for its past peak would refuse it the regions that its claim lets it regain after a wrong merge.

@@ -247,14 +247,17 @@ func TestMemoryIsReusedAsKeysMoveOn(t *testing.T) {
 func TestADiscardedLeafMayStillBeWarmed(t *testing.T) {
 	source, keys := rand.NewChaCha8([32]byte{}), make([][]byte, 200)
 	for i := range keys {
-		keys[i] = make([]byte, 32<<10)
+		// Four of them are too long to share a page of the arena.
+		keys[i] = make([]byte, 1<<16-1)
 		_, _ = source.Read(keys[i])
 	}
 	f := newFixture(t, keys)
 	last := uint32(len(f.keys) - 1)
+	builder := NewBuilder(f.tree)
 	for slot := range last {
-		f.set(slot+1, true)
+		builder.Add(f.keys[slot+1], slot+1)
 	}
+	builder.Flush()
 	full := f.pool.Bytes()
 	for head, _ := f.tree.Detach(Entry{1, f.leaves[1]}, Entry{last, f.leaves[last]}, 1); head != 0; {
 		head = f.tree.Discard(head)

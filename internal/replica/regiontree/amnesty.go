@@ -39,7 +39,7 @@ func (m *tombstones) hasAmnesty(r *region.Report) bool {
 	if len(m.amnesties) == 0 {
 		return false
 	}
-	last, recent := m.recent.byID[r.ID]
+	last, recent := m.recent.byID.find(r.ID)
 	var starts, ends bool
 	for _, a := range m.amnesties {
 		if !recent || m.recent.index(last.place) < m.recent.index(a.before) {

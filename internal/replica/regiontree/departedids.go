@@ -10,7 +10,7 @@ func (t *Tree) MarkUnused(first, last uint64) { t.tombstones.runs.remove(first, 
 // those are all that the tree remembers.
 func (t *Tree) DepartedAbove(floor uint64) (ids []uint64) {
 	for _, queue := range []*tombstoneQueue{&t.tombstones.older, &t.tombstones.recent} {
-		for id := range queue.byID {
+		for id := range queue.byID.ids {
 			if id > floor {
 				ids = append(ids, id)
 			}

@@ -3,6 +3,7 @@ package regiontree
 import (
 	"bytes"
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -148,4 +149,29 @@ func TestAStoreThatHoldsMoreThanVersion9AllowsKeepsItAll(t *testing.T) {
 	require.Equal(t, regions, s.beat(region.Saved, reports(sized(2, 20))), "it may bring back what it had")
 	s.expect("saved", over(1, 0, regions/2, 2))
 	s.expect("saved", over(regions+1, regions, regions+1, 1))
+}
+
+func TestAQueueOfTombstonesGivesItsMemoryBack(t *testing.T) {
+	const count, left = 1 << 20, 1000
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	var queue tombstoneQueue
+	before := heap()
+	for id := range uint64(count) {
+		queue.push(tombstone{id: id, version: id + 1})
+	}
+	full := heap() - before
+	for queue.count > left {
+		queue.pop()
+	}
+	require.Less(t, heap()-before, full/5)
+	for id := range uint64(count) {
+		if got := queue.byID.get(id).version; got != (id+1)*bit(id >= count-left) {
+			t.Fatalf("ID %d has version %d", id, got)
+		}
+	}
 }

@@ -121,7 +121,7 @@ func (t *Tree) tombstoneOfReset(span *record) tombstone {
 	if t.rules != Rules6 || span.version == 1 {
 		return tombstone{id: span.id, version: span.version}
 	}
-	if t.tombstones.recent.byID[span.id].version >= span.version {
+	if t.tombstones.recent.byID.get(span.id).version >= span.version {
 		// Sweeping an earlier tombstone later would raise the version again.
 		t.sweepDownTo(0)
 	}

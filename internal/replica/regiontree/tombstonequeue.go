@@ -1,5 +1,7 @@
 package regiontree
 
+import "slices"
+
 const blockDepartures = 1024
 
 // tombstone is the tombstone of an ID that left the map at a version.
@@ -12,7 +14,7 @@ type tombstone struct {
 
 // tombstoneQueue is a queue of tombstones, oldest first, that can be searched by ID.
 type tombstoneQueue struct {
-	byID map[uint64]queued
+	byID *queuedIDs
 	// log holds the queue from first on. Nothing in it is overwritten, so a copy of the queue can share it.
 	log          []*tombstoneBlock
 	first, count int
@@ -41,13 +43,13 @@ type tombstoneBlock struct {
 
 func (d *tombstoneQueue) push(gone tombstone) {
 	d.set(d.reserve(1), gone)
-	d.byID[gone.id] = queued{gone.version, d.placeOf(d.count - 1), d.byID[gone.id].count + 1}
+	d.byID.set(gone.id, queued{gone.version, d.placeOf(d.count - 1), d.byID.get(gone.id).count + 1})
 }
 
 // reserve lengthens the queue by n places, to be set before they are read, and returns the first.
 func (d *tombstoneQueue) reserve(n int) (first int) {
 	if d.byID == nil {
-		d.byID = map[uint64]queued{}
+		d.byID = newQueuedIDs()
 	}
 	d.count += n
 	for len(d.log)*blockDepartures < d.first+d.count {
@@ -66,11 +68,11 @@ func (d *tombstoneQueue) set(i int, gone tombstone) {
 // remember notes a tombstone that has one of the places reserved last, and counts it if that has been set. No reset came between
 // those, so the last stands for all. None that follows it in the queue may have a lower version.
 func (d *tombstoneQueue) remember(id, version uint64, set uint32) {
-	known, found := d.byID[id]
+	known, found := d.byID.find(id)
 	if !found || d.index(known.place) < d.count {
 		known.place = d.placeOf(d.count - 1)
 	}
-	d.byID[id] = queued{max(known.version, version), known.place, known.count + set}
+	d.byID.set(id, queued{max(known.version, version), known.place, known.count + set})
 }
 
 func (d *tombstoneQueue) highestID() (highest uint64) {
@@ -87,13 +89,14 @@ func (d *tombstoneQueue) pop() (gone tombstone, last bool) {
 	d.head++
 	d.count--
 	if d.first == blockDepartures {
-		d.log, d.first = d.log[1:], 0
+		// The old list would keep the block alive, and a copy of the queue may still need it.
+		d.log, d.first = slices.Clone(d.log[1:]), 0
 	}
-	if known := d.byID[gone.id]; known.count > 1 {
-		d.byID[gone.id] = queued{known.version, known.place, known.count - 1}
+	if known := d.byID.get(gone.id); known.count > 1 {
+		d.byID.set(gone.id, queued{known.version, known.place, known.count - 1})
 		return gone, false
 	}
-	delete(d.byID, gone.id)
+	d.byID.remove(gone.id)
 	return gone, true
 }
 

@@ -71,10 +71,10 @@ func (f floors) add(floor uint64, gaps int) {
 
 // exactVersion returns the version in an ID's tombstone, or 0 if it has none or only a run.
 func (m *tombstones) exactVersion(id uint64) uint64 {
-	if version := m.recent.byID[id].version; version != 0 {
+	if version := m.recent.byID.get(id).version; version != 0 {
 		return version
 	}
-	return m.older.byID[id].version
+	return m.older.byID.get(id).version
 }
 
 // lastVersion returns at least the version at which an ID left the map, or 0 if it is new.
@@ -141,7 +141,7 @@ func (t *Tree) compactOne(bridged func(low, high uint64) bool) {
 		m.endAmnesties()
 		switch gone, last := m.recent.pop(); {
 		case !last || t.ids.find(gone.id) != 0:
-		case gone.partial || m.older.byID[gone.id].count != 0:
+		case gone.partial || m.older.byID.get(gone.id).count != 0:
 			// An earlier tombstone that is left in older would hide the run.
 			m.older.push(gone)
 		default:
@@ -221,7 +221,7 @@ func (t *Tree) holdFloor(id uint64) {
 
 // lowerTombstone replaces a tombstone that r passes only because its keys were reset.
 func (t *Tree) lowerTombstone(r *region.Report) {
-	if recent := &t.tombstones.recent; recent.byID[r.ID].version > r.Epoch.Version {
+	if recent := &t.tombstones.recent; recent.byID.get(r.ID).version > r.Epoch.Version {
 		// Sweeping it later would raise the version again.
 		t.sweepDownTo(0)
 		recent.push(tombstone{id: r.ID, version: r.Epoch.Version})

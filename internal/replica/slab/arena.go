@@ -9,8 +9,9 @@ import (
 
 const (
 	// unit is the alignment of blocks. Counting in units lets 32 bits address 64 GiB.
-	unit       = 16
-	offsetBits = 12
+	unit = 16
+	// A page has room for three leaves of the longest keys, so that little of it is left over.
+	offsetBits = 14
 	pageBytes  = unit << offsetBits
 	maxPages   = 1 << (32 - offsetBits)
 	// stepBits gives eight size classes to each doubling, so a block wastes under an eighth.

@@ -49,3 +49,22 @@ func TestReleasedMemoryServesBlocksOfOtherLengths(t *testing.T) {
 		})
 	}
 }
+
+// These are the lengths of leaves with keys of 2,000 bytes to 16 KiB.
+func TestLongBlocksFillTheSamePagesWhateverTheirLength(t *testing.T) {
+	const roundBytes = 32 << 20
+	for _, second := range []int{34_000, 48<<10 + 24, 64<<10 + 32, 80 << 10} {
+		pool := newPool(t)
+		arena := NewArena(pool)
+		for _, length := range []int{16 << 10, second} {
+			blocks := make([]Block, roundBytes/length)
+			for i := range blocks {
+				blocks[i] = arena.Alloc(length)
+			}
+			require.Less(t, pool.Bytes(), roundBytes*3/2, "with blocks of %d bytes", length)
+			for _, block := range blocks {
+				arena.Release(block)
+			}
+		}
+	}
+}

@@ -13,6 +13,9 @@ import (
 	"quarry.example/quarry/server/internal/replica/plan"
 )
 
+// claimsBetweenLooks is how often a pass sees whether the replica is stopping.
+const claimsBetweenLooks = 4096
+
 // sorter puts the stores' claims in key order, in bounded memory. It sorts some at a time into the runs of one file, and
 // merges those whenever the claims are wanted. After an error it gives too few, so the caller must look at err last.
 type sorter struct {
@@ -100,7 +103,7 @@ func (s *sorter) finish() plan.Claims {
 	s.encoded, s.places = nil, nil
 	return func(yield func(plan.Held) bool) {
 		if s.err == nil {
-			err := cmp.Or(s.ctx.Err(), s.merge(yield))
+			err := s.merge(yield)
 			s.err = cmp.Or(s.err, err)
 		}
 	}
@@ -116,6 +119,9 @@ func (s *sorter) merge(yield func(plan.Held) bool) error {
 		readers = append(readers, r)
 	}
 	for heap.Init(&readers); len(readers) > 0 && yield(readers[0].Held); {
+		if readers[0].left%claimsBetweenLooks == 0 && s.ctx.Err() != nil {
+			return s.ctx.Err()
+		}
 		if readers[0].left == 0 {
 			heap.Pop(&readers)
 			continue

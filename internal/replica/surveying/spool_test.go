@@ -35,7 +35,7 @@ func (c *cluster) list(s *Surveyor, store uint64, regions []region.Region, leade
 	return nil
 }
 
-// weigher notes the most memory in use whenever it is asked whether to go on, which is after each run and before each pass.
+// weigher notes the most memory in use whenever it is asked whether to go on, which is after each run, and now and then in a pass.
 type weigher struct {
 	context.Context
 	most uint64

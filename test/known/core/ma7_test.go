@@ -3,31 +3,48 @@
 package cases
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/server/internal/replica/slab"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
-// The map's memory is filled with the leaves of short keys, emptied, and filled with those of very long keys.
-func TestMA7_FreedMemoryServesLongKeys(t *testing.T) { fillTwice(t, 80<<10) }
+// The map's memory is filled with regions that have short keys, emptied, and filled to the same price with long keys.
+func TestMA7_FreedMemoryServesLongKeys(t *testing.T) { fillTwice(t, region.MaxKeyBytes) }
 
-func TestMA7_Control(t *testing.T) { fillTwice(t, 8<<10) }
+func TestMA7_Control(t *testing.T) { fillTwice(t, 4) }
 
-func fillTwice(t *testing.T, secondLeafBytes int) {
-	const roundBytes = 64 << 20
-	pool := new(slab.Pool)
-	defer pool.Free()
-	arena := slab.NewArena(pool)
-	for _, length := range []int{16 << 10, secondLeafBytes} {
-		blocks := make([]slab.Block, roundBytes/length)
-		for i := range blocks {
-			blocks[i] = arena.Alloc(length)
+func fillTwice(t *testing.T, secondKeyBytes int) {
+	const price = 32 << 20
+	tree, id, first := regiontree.New(), uint64(0), 0
+	defer tree.Free()
+	tree.Upgrade(regiontree.NewestRules)
+	save := func(start, end []byte, version uint64) {
+		id++
+		r := region.Region{ID: id, Range: region.Range{Start: start, End: end}, Epoch: region.Epoch{Version: version}, Leader: 1, Peers: []uint64{1}}
+		verdicts := make([]region.Verdict, 1)
+		tree.Begin(id, 1)
+		tree.Heartbeats([]region.Report{{Region: r}}, verdicts)
+		for tree.End(); tree.Sweeping(); {
+			tree.Sweep()
 		}
-		require.Less(t, pool.Bytes(), roundBytes*3/2, "with leaves of %d bytes", length)
-		for _, block := range blocks {
-			arena.Release(block)
+		tree.Reclaim(new(tree.Freeze()))
+		require.Equal(t, region.Saved, verdicts[0])
+	}
+	for round, length := range []int{4, secondKeyBytes} {
+		key := func(n int) []byte {
+			return append(binary.BigEndian.AppendUint32(nil, uint32(n)), make([]byte, length-4)...)
 		}
+		for n := range price / (128 + length + max(length-64, 0)) {
+			save(key(n), key(n+1), uint64(2*round+1))
+		}
+		if round == 0 {
+			first = tree.Freeze().Bytes
+		}
+		require.Less(t, tree.Freeze().Bytes, first*5/4, "with keys of %d bytes", length)
+		save(nil, nil, uint64(2*round+2))
 	}
 }
