@@ -50,7 +50,8 @@ func TestAQuestionThatStandsStillGivesWayButNotToAHolderWithMore(t *testing.T) {
 		}
 		require.NoError(t, ask(modest))
 		time.Sleep(time.Second)
-		for ask(flooding) == nil {
+		for refused := false; !refused; {
+			refused = ask(flooding) != nil
 		}
 		require.ErrorIs(t, ask(flooding), session.ErrFull, "none of its own stands still yet")
 		require.True(t, b.sessions.Memory.Of(0).TryAcquire(3*share), "they take nothing from subscribers")
