@@ -19,3 +19,5 @@
 | Skips `Fits` | `proposal`: `Proposing` holds a write while the lead goes away and comes back | `hashistore-apply-in-any-term` |
 | Skips `Inherit` | `history`: a store with `LongHistory` gets a snapshot from peers that have discarded | `hashistore-inherit-nothing` |
 | Counts learners, and is otherwise sound | `learner`: of two voters one is cut off, while the leader hears a third peer. That stays a learner, since each of its connections loses all after 256 KiB, and the log has longer values | `hashistore-confirm-by-a-learner` |
+
+That check failed once in CI with "address already in use". It restarts a store at once, and the kits' `Wait` returned before their port for feed servers was closed. It now waits for that: `TestAPortIsFreeOnceItsServerHasBeenWaitedFor`.
