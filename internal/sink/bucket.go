@@ -145,7 +145,7 @@ func (b *bucket) holds(ctx context.Context, wanted holding) (found holding, _ er
 			return err
 		}
 		// A successor is judged by the note, so the files can only count against it.
-		shown, err := b.shownMarker(ctx, last.Marked)
+		shown, _, err := b.shownMarker(ctx, last.Marked)
 		found.Through = min(shown, last.Marked)
 		return err
 	})
@@ -153,28 +153,30 @@ func (b *bucket) holds(ctx context.Context, wanted holding) (found holding, _ er
 }
 
 // shownMarker is a folder's. It lists every file, so it is asked for only when the note is in doubt.
-func (b *bucket) shownMarker(ctx context.Context, noted region.Timestamp) (region.Timestamp, error) {
+func (b *bucket) shownMarker(ctx context.Context, noted region.Timestamp) (marker region.Timestamp, alone bool, _ error) {
 	names, err := b.dir.List(ctx, "0", math.MaxInt)
 	for _, name := range slices.Backward(names) {
 		if strings.HasSuffix(name, ".resolved") {
 			var last Line
 			text, _, err := b.dir.Join(name).Get(ctx)
 			_ = json.Unmarshal(text, &last) // A reader may just have deleted it.
-			return cmp.Or(last.Resolved, noted), err
+			return cmp.Or(last.Resolved, noted), len(names) == 1, err
 		}
 	}
-	return noted, err
+	return noted, false, err
 }
 
-func (b *bucket) doubtNote(ctx context.Context, leftOver region.Timestamp) error {
-	return b.write(ctx, func() error {
-		shown, err := b.shownMarker(ctx, b.arrived.Marked)
-		if err != nil || shown < leftOver || shown >= b.arrived.Marked {
-			return err
-		}
-		b.marked, b.own.Marked = shown, shown
-		return b.saveWriter(ctx)
+func (b *bucket) lastFiled(ctx context.Context) (marker region.Timestamp, alone bool, _ error) {
+	err := b.retry(ctx, func() (err error) {
+		marker, alone, err = b.shownMarker(ctx, b.arrived.Marked)
+		return err
 	})
+	return marker, alone, err
+}
+
+func (b *bucket) lowerNote(ctx context.Context, marked region.Timestamp) error {
+	b.marked, b.own.Marked = marked, marked
+	return b.write(ctx, func() error { return b.saveWriter(ctx) })
 }
 
 func (b *bucket) Write(ctx context.Context, changes []region.Change) (err error) {

@@ -124,13 +124,15 @@ func (f *folder) shownMarker(entries []os.DirEntry) region.Timestamp {
 	return cmp.Or(f.filedMarker(entries), f.lastMarker(entries))
 }
 
-func (f *folder) doubtNote(_ context.Context, leftOver region.Timestamp) error {
-	if f.marked < leftOver || f.marked >= f.noted {
-		f.marked = f.noted
-		return nil
-	}
-	f.noted = f.marked
-	return f.explain(f.note(f.marked))
+func (f *folder) lastFiled(context.Context) (marker region.Timestamp, alone bool, _ error) {
+	entries, err := os.ReadDir(f.dir)
+	files := slices.DeleteFunc(slices.Clone(entries), func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), ".") })
+	return f.shownMarker(entries), len(files) == 1, err
+}
+
+func (f *folder) lowerNote(_ context.Context, marked region.Timestamp) error {
+	f.marked, f.noted = marked, marked
+	return f.explain(f.note(marked))
 }
 
 func (f *folder) filedMarker(entries []os.DirEntry) region.Timestamp {

@@ -157,35 +157,10 @@ func fillGap(lowest region.Timestamp) string {
 		"create it again with the same keys, parts and --after, give a sink that --after too, and drop the spare. Or else %s", lowest, afresh)
 }
 
-// filing is a destination of files, which readers may delete. Its note says how far it went, and may be past its last marker's file.
-type filing interface {
-	readable
-	// doubtNote lowers the note to that file, unless the file is older than leftOver. Marked is then the note.
-	doubtNote(ctx context.Context, leftOver region.Timestamp) error
-}
-
-// settleMarked has a run drop no change as a repeat for which only the note speaks: a copy that was made beside a sink can lack
-// the files before its note. But a marker from before the checkpoint is one that a reader has left, and says nothing of what follows.
-func (s *run) settleMarked(ctx context.Context, checkpoint region.Timestamp) error {
-	to, is := s.to.(filing)
-	switch {
-	case !is || to.left().Through <= checkpoint:
-		return nil
-	case s.After == checkpoint && len(s.listed.Parts) <= 1:
-		// The operator has given this very folder's last marker.
-		return to.doubtNote(ctx, 0)
-	default:
-		return to.doubtNote(ctx, checkpoint)
-	}
-}
-
 // checkContinues refuses a destination, once it is open, that holds less than it did at the run's checkpoint.
 func (s *run) checkContinues(ctx context.Context, checkpoint region.Timestamp) error {
 	if table, is := s.to.(*table); is {
 		return table.checkResumes(checkpoint, s.listed.WithContents)
-	}
-	if err := s.settleMarked(ctx, checkpoint); err != nil {
-		return err
 	}
 	to, can := s.to.(readable)
 	if !can {
@@ -206,7 +181,7 @@ func (s *run) checkContinues(ctx context.Context, checkpoint region.Timestamp) e
 		topic.resume(s.held.trail())
 	}
 	if !found.lacks(wanted[own]) {
-		return nil
+		return s.settleNote(ctx, checkpoint)
 	}
 	if err := s.compare(ctx, s.listed, wanted); err != nil {
 		return err

@@ -46,16 +46,30 @@ func (k *kafka) prove(ctx context.Context) error {
 		}
 		k.synced = k.written
 	}
-	if err := k.readBack(ctx, p.client, all, k.synced); err != nil {
+	if err := k.readOwn(ctx, all, k.synced); err != nil {
 		return k.noteGutted(err)
 	}
 	if !slices.Equal(k.written, k.synced) {
-		if err := k.readBack(ctx, p.client, all, k.written); err != nil {
+		if err := k.readOwn(ctx, all, k.written); err != nil {
 			return err
 		}
 	}
 	p.proof.Store(now)
 	return nil
+}
+
+// readOwn takes a missing commit for lost if the producer has written nothing, since the brokers end all of a part's
+// transactions before they admit a new one. Otherwise it leaves that to the next.
+func (k *kafka) readOwn(ctx context.Context, all []kmsg.MetadataResponseTopicPartition, own trail) error {
+	err := k.readBack(ctx, k.producer.client, all, own)
+	switch {
+	case !errors.Is(err, errUnended):
+	case k.producer.dealing.Load() == nil:
+		err = fmt.Errorf("%w: %w", errLost, err)
+	default:
+		k.Close()
+	}
+	return err
 }
 
 // proveOthers comes between prove and a marker, which speaks for every part.

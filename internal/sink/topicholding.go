@@ -37,7 +37,7 @@ func (t *topic) readHolding(ctx context.Context, brokers *kgo.Client, wanted hol
 		return found, err
 	}
 	err = t.readBack(ctx, brokers, all, wanted.Trails...)
-	if found.Gutted = errors.Is(err, errLost); err != nil && !found.Gutted {
+	if found.Gutted = errors.Is(err, errLost); err != nil && !found.Gutted && !errors.Is(err, errUnended) {
 		return found, err
 	}
 	if wanted.Through == 0 && t.Marked() == 0 {

@@ -54,6 +54,9 @@ func (t *topic) readTraces(ctx context.Context, brokers *kgo.Client, all []kmsg.
 	return found, nil
 }
 
+// searchBytes is how much of a partition is asked for at once.
+const searchBytes = 256 << 10
+
 const earliest, latest = -2, -1
 
 // offsets returns the earliest or latest of each partition. It names their leaders' epochs, so that none that was deposed answers.
@@ -106,7 +109,6 @@ type partition struct {
 
 // search reads from the end, in ever longer stretches.
 func (p partition) search(ctx context.Context, start, end int64) (traces, error) {
-	const searchBytes = 256 << 10
 	found := traces{cut: start > 0, writers: map[string]writer{}, stamps: map[string]int64{}}
 	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
 	if _, _, err := p.fetch(ctx, end, searchBytes); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -13,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// trail has a part's last record in each keyed partition. Kafka loses only a partition's end, so one that still has that record
-// has all that the part wrote there, whatever has been written since. It is replaced, never changed.
+// trail has a part's last record in each keyed partition. Kafka loses only a partition's end, so one that still has that record,
+// and its commit, has all that the part wrote there, whatever has been written since. It is replaced, never changed.
 type trail []witness
 
 // witness stands for the record before End. Without a Print it says only that the partition was that long.
@@ -22,6 +23,9 @@ type witness struct {
 	End   int64
 	Print uint32
 }
+
+// errUnended is no loss yet: brokers write a commit to the partitions only after they have confirmed it.
+var errUnended = errors.New("a transaction that was confirmed has no commit")
 
 // readsAtOnce bounds the requests with which trails are read back.
 const readsAtOnce = 16
@@ -56,7 +60,7 @@ func (t trail) checkEnds(ends map[int32]int64) error {
 	return nil
 }
 
-// readBack is errLost unless the topic still has the trails.
+// readBack is errLost or errUnended unless the topic still has the trails.
 func (t *topic) readBack(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition, trails ...trail) error {
 	ends, err := t.offsets(ctx, brokers, latest, all)
 	if err != nil {
@@ -70,19 +74,30 @@ func (t *topic) readBack(ctx context.Context, brokers *kgo.Client, all []kmsg.Me
 			return err
 		}
 	}
+	var unended atomic.Pointer[error]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for _, one := range trails {
 		for number, own := range one {
 			in := partition{t, int32(number), brokers.Broker(int(all[number].Leader))}
-			group.Go(func() error { return in.checkWitness(ctx, own) })
+			group.Go(func() error {
+				err := in.checkWitness(ctx, own, ends[in.number])
+				if errors.Is(err, errUnended) {
+					unended.Store(&err)
+					return nil // Another witness may show a loss.
+				}
+				return err
+			})
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || unended.Load() == nil {
+		return err
+	}
+	return *unended.Load()
 }
 
 // checkWitness passes if no record has the offset, in a partition that is long enough: retention or compaction has removed it.
-func (p partition) checkWitness(ctx context.Context, own witness) error {
+func (p partition) checkWitness(ctx context.Context, own witness, end int64) error {
 	if own.Print == 0 {
 		return nil
 	}
@@ -95,7 +110,30 @@ func (p partition) checkWitness(ctx context.Context, own witness) error {
 		return err
 	case witnessOf(found[0]) != own:
 		return fmt.Errorf("%w: partition %d has another record at offset %d", errLost, p.number, own.End-1)
+	case header(found[0], resolvedHeader) != "":
+		return nil // A marker is as true if it is aborted.
 	default:
-		return nil
+		return p.checkCommitted(ctx, found[0], end)
 	}
+}
+
+// checkCommitted reads on from a record to the end of its transaction.
+func (p partition) checkCommitted(ctx context.Context, record *kgo.Record, end int64) error {
+	const abortKey = "\x00\x00\x00\x00"
+	for at := record.Offset + 1; at < end; {
+		later, next, err := p.fetch(ctx, at, searchBytes)
+		if err != nil {
+			return err
+		}
+		ending := slices.IndexFunc(later, func(r *kgo.Record) bool { return r.Attrs.IsControl() && r.ProducerID == record.ProducerID })
+		switch {
+		case ending < 0:
+			at = max(next, at+1)
+		case string(later[ending].Key) == abortKey:
+			return fmt.Errorf("%w: partition %d has aborted the record at offset %d", errLost, p.number, record.Offset)
+		default:
+			return nil
+		}
+	}
+	return fmt.Errorf("%w after offset %d of partition %d", errUnended, record.Offset, p.number)
 }

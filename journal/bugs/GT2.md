@@ -6,9 +6,9 @@
 
 **Cause.** Since [NS5](NS5.md), any marker's file counted against the note, however old.
 
-**Fix.** One from before the checkpoint counts as none. A folder without parts that is given `--after` still goes by its files, since the operator has then spoken of that very folder.
+**Fix.** A marker counts as none if it is a part's only file, and is older than the operator's `--after`. A folder without parts goes by its files, since `--after` is then its own last marker. [A wider rule](GS2-GS3.md) came first, and lost changes.
 Reading this found a loss beside it: a note that was doubted stayed in place, so a second sink believed it once a reader had deleted the markers. It is now lowered at once.
 
-**Cost.** A reader that leaves a marker which is newer than another part's last, and deletes later ones, still gets repeats after a restore. That looks exactly like NS5's copy, for which believing the note would lose changes. Telling a copy by its inode was rejected, since those are reused.
+**Cost.** A reader that leaves several old files, or a marker which is newer than another part's last, still gets repeats after a restore. That looks exactly like NS5's copy, for which believing the note would lose changes. Telling a copy by its inode was rejected, since those are reused.
 
 **Test.** `TestAnOldMarkerThatAReaderHasLeftBringsNoChangeBack` and `TestANoteThatWasDoubtedHidesNothingFromTheNextSink`.

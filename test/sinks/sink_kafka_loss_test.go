@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sink"
@@ -44,6 +45,15 @@ func (b *lossyBroker) start(address string) {
 }
 
 func (b *lossyBroker) url() string { return "kafka://" + b.address + "/changes" }
+
+func (b *lossyBroker) open() sink.Destination {
+	to, _, err := sink.Config{URL: b.url(), Subscription: "out", MaxBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}.Destination()
+	require.NoError(b.t, err)
+	b.t.Cleanup(to.Close)
+	require.NoError(b.t, to.Check(b.t.Context(), sink.Source{ID: 1}))
+	require.NoError(b.t, to.Open(b.t.Context(), 1, func() error { return nil }))
+	return to
+}
 
 // keep copies the first partition. Its result restarts the broker, with that copy if it loses. Before any sink is let back in,
 // another producer then adds so many records to it.
@@ -110,11 +120,8 @@ func TestNotEvenAnAbortedRecordFollowsWhatKafkaHasLost(t *testing.T) {
 	eachLoss(t, func(t *testing.T, loses bool, added int) {
 		for _, marks := range []bool{false, true} {
 			b := startLossyBroker(t, 1)
-			to, _, err := sink.Config{URL: b.url(), Subscription: "out", MaxBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}.Destination()
-			require.NoError(t, err)
-			defer to.Close()
-			require.NoError(t, to.Check(t.Context(), sink.Source{ID: 1}))
-			require.NoError(t, to.Open(t.Context(), 1, func() error { return nil }))
+			to := b.open()
+			var err error
 			require.NoError(t, to.Write(t.Context(), change(1)))
 			restart := b.keep()
 			require.NoError(t, to.Write(t.Context(), change(2)))
@@ -133,6 +140,27 @@ func TestNotEvenAnAbortedRecordFollowsWhatKafkaHasLost(t *testing.T) {
 				require.NoError(t, err)
 				require.Len(t, b.headers(), 3)
 			}
+		}
+	})
+}
+
+func TestARecordWhoseCommitKafkaHasLostCountsAsLost(t *testing.T) {
+	t.Parallel()
+	eachLoss(t, func(t *testing.T, loses bool, added int) {
+		b := startLossyBroker(t, 1)
+		to := b.open()
+		kept := make(chan func(bool, int), 1)
+		b.ControlKey(kmsg.EndTxn.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+			b.DropControl()
+			kept <- b.keep()
+			return nil, nil, false
+		})
+		require.NoError(t, to.Write(t.Context(), []region.Change{{Key: []byte("k"), Timestamp: 1}}))
+		(<-kept)(loses, added)
+		if err := to.Sync(t.Context(), 2); loses {
+			require.ErrorContains(t, err, "has lost changes")
+		} else {
+			require.NoError(t, err)
 		}
 	})
 }

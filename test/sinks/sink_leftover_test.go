@@ -96,3 +96,30 @@ func TestANoteThatWasDoubtedHidesNothingFromTheNextSink(t *testing.T) {
 	f.remove([]string{marker})
 	require.True(t, f.sendsTheChange())
 }
+
+// The folder's one marker is older than the checkpoint, and its note later. It may be a sound one, or a copy that lacks the change.
+func TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	for _, givesAfter := range []bool{false, true} {
+		c, _, store := harness.StartFed(t, "", 1)
+		c.Quarry("subscription", "create", "out")
+		to := harness.ToFolder(t)
+		running := c.StartSink(to)
+		to.AwaitMarkers(t, store.Timestamp())
+		to.AwaitMarkers(t, store.Timestamp())
+		require.NoError(t, running.Process.Kill())
+		_ = running.Wait()
+		dir, err := url.Parse(to.Flags[1])
+		require.NoError(t, err)
+		files, err := filepath.Glob(filepath.Join(dir.Path, "[0-9]*"))
+		require.NoError(t, err)
+		f := &aheadAndBehind{Rig: c, store: store, to: to, change: store.Put(nil, []byte("a"))}
+		f.remove(files[1:])
+		require.NoError(t, os.Mkdir(filepath.Join(dir.Path, ".marked", fmt.Sprint(store.Timestamp())), 0o700))
+		var flags []string
+		if givesAfter {
+			flags = append(flags, fmt.Sprint("--after=", f.change-1))
+		}
+		require.True(t, f.sendsTheChange(flags...))
+	}
+}
