@@ -13,8 +13,10 @@
 | Doubt from the step back on | That step may as well have set fast clocks right, and the doubt would then have no end |
 | Refuse only the times since the leader saw the clocks set back | Built first. The same tester hid the step behind a rolling restart (GR7), and clocks can be slow from the start |
 
+**That brought GG1,** found by another model: readings that are over a second late set the time back, and their end passed for a jump, so every earlier time was refused. A jump that only returns to a time which this process has kept now doubts just the time in between, when timestamps truly were behind. `TestOnlyAJumpPastEveryEarlierTimeDoubtsAllOfThem` shows it.
+
 **Cost.** A wrong jump ahead looks the same, as does a lone replica on a machine that slept, so earlier times are refused after those too. Three runs of freezes and kills with right clocks caused no refusal.
 
-**Left, as GR8.** The record takes up to a second, and is lost if the leader changes in it. Clocks that are slewed, or set right while every replica is stopped, cannot be told from time that has passed.
+**Left, as GR9.** The record takes up to a second, and is lost if the leader changes in it. Clocks that are slewed, or set right while every replica is stopped, cannot be told from time that has passed.
 
 **Test.** `TestNoFeedStartsFromATimeAtWhichMostClocksWereSetBack`.

@@ -20,3 +20,16 @@ I expected 2.2 s. Filing the IDs, and first touches of 2.6 GB, are most of the r
 **Not taken.** [earlier-snapshots.patch](../../experiments/tenfold/earlier-snapshots.patch) should save 2 s on average, for a third more snapshots, each of which adds 2 ms to heartbeats. It is still unrun.
 
 **What stands in the way.** Replaying is one goroutine at 5 million reports a second, against 2 million that arrive.
+
+## After a replaying replica stopped leading
+
+`bench/tenfold/restart.json` ran for 75 s on seed 9201, three times for each build in turn, on 32 quiet virtual cores. The second build was e56ee70c, which has [JL4](JL4.md)'s fix.
+
+| | v0.8.0 | e56ee70c |
+|---|---|---|
+| From the restart to the first answers, s | 16.0, 12.3, 16.0 | **20.9, 18.1, 24.5** |
+| Heartbeats' worst window, ms | 26, 21, 12 | **123**, 11, **225** |
+| The longest that a heartbeat waited, ms | 88, 80, 29 | 244, 40, 410 |
+| Longest pause in acknowledgements at the restart, ms | 23, 34, 7 | 82, 9, 97 |
+
+No heartbeat waited for seconds, in either build. **But the new build is worse on both counts, and that is not traced.** Loading or applying may have grown dearer. The pauses would fit an election at the restarted replica's fence, but the runs' logs were not kept.
