@@ -13,3 +13,10 @@
 **Test.** `TestTheBordersOfMergedRegionsAreForgotten`, in `internal/feed/frontier`.
 
 **Cost.** One more search for a report that raises a rank.
+
+## The store's side
+
+A store keeps the same borders, and is not told of merges. One with over 16,384 now joins the neighbours that it adopted over ten minutes ago, at the lowest of their ranks and with no proof.
+The highest rank would have been a claim that can hold up an heir, and a call for merges would have left out every store that exists.
+
+**Cost.** A feed server that is ten minutes behind such a store needs the map for those keys. **Test.** `TestAStoreForgetsTheBordersOfRangesThatItAdoptedLongAgo`, in `sdk/storefeed`.

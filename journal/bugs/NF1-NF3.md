@@ -9,7 +9,7 @@
 1. A held key stands further back than its neighbours, so it got a floor of its own. Floors were cleared only below the lowest hold of the whole zone, and that could be one which no memory was left to replace.
 2. Where new holds did not fit, the keys between them were attached all the same.
 
-**Fix.** A floor that the new source has passed is never set, and others are cleared by their own piece's holds. An answer whose holds do not fit cuts no piece.
+**Fix.** A floor that the new source has passed is never set, and others are cleared by their own piece's holds. An answer whose holds do not fit cuts no piece. A hold of which the heir knows less than its giver had promised is raised to that, as a live one is.
 
 | Build | NF2's peak, MiB |
 |---|---|

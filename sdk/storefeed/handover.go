@@ -44,9 +44,10 @@ type OpenWrite struct {
 
 // tenure is how keys were adopted.
 type tenure struct {
-	owned bool
-	rank  storewire.Rank
-	proof storewire.Proof
+	// old says that a sweep has passed them.
+	owned, old bool
+	rank       storewire.Rank
+	proof      storewire.Proof
 }
 
 var notOwned tenure
@@ -57,7 +58,7 @@ func (s *Store) ownedIn(keys region.Range, ranked, promising bool) iter.Seq2[reg
 	return func(yield func(region.Range, tenure) bool) {
 		run, last := keys, notOwned
 		for piece, t := range s.owned.Pieces(keys) {
-			if !ranked {
+			if t.old = false; !ranked {
 				t.rank = storewire.Rank{}
 			}
 			if !promising {
@@ -90,7 +91,7 @@ func (s *Store) Adopt(handover Handover) error {
 			doubted.Set(hold)
 		}
 	}
-	how := tenure{true, storewire.RankOf(handover.Epoch, handover.Term), storewire.Proof(handover.Proof)}
+	how := tenure{owned: true, rank: storewire.RankOf(handover.Epoch, handover.Term), proof: storewire.Proof(handover.Proof)}
 	return s.adopt(handover.Range, how, handover.Promised, open, doubted)
 }
 

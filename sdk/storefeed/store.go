@@ -45,6 +45,7 @@ type Store struct {
 
 	mu    sync.Mutex
 	owned *keymap.Map[tenure]
+	sweep sweep
 	// Each open write has the latest timestamp that it is known to commit after. It is young until a
 	// tick passes it, so most writes cost feed servers nothing, and is held from then on.
 	young youngWrites
@@ -173,6 +174,7 @@ func (s *Store) Tick(now region.Timestamp) {
 		s.hold(passed)
 	}
 	s.stream.publish(&storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: s.tick}})
+	s.joinOldNeighbours()
 }
 
 func (s *Store) promisable(now region.Timestamp) region.Timestamp {

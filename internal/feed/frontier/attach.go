@@ -227,7 +227,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		}
 		// To take only the keys between holds that do not fit would keep two borders for each.
 		later := a.laterOn(t.keys, to)
-		if crowded && !z.pieces.Around(t.keys).Equal(t.keys) || !a.replaceHolds(z, t.keys, later) {
+		if crowded && !z.pieces.Around(t.keys).Equal(t.keys) || !a.replaceHolds(z, &t, later) {
 			a.postpone(keys)
 			continue
 		}
@@ -282,9 +282,15 @@ func within[T any](keys region.Range, items []T, keyOf func(*T) []byte) []T {
 }
 
 // replaceHolds gives keys those of the part in hand, as later events have left them, if there is room.
-func (a *attaching) replaceHolds(z *zone, keys region.Range, later []storewire.Event) (fit bool) {
+// An heir may know less of a write than its giver has promised. Such a hold is raised, or the keys would need a floor of their own.
+func (a *attaching) replaceHolds(z *zone, at *standing, later []storewire.Event) (fit bool) {
+	keys, promised := at.keys, region.Timestamp(0)
+	if at.stood > at.floor {
+		promised = at.stood
+	}
 	var holds holdtree.Tree
 	for _, hold := range within(keys, a.part.Holds, keyOfHold) {
+		hold.After = max(hold.After, promised)
 		holds.Set(hold)
 	}
 	for i := range later {

@@ -16,24 +16,28 @@ const (
 )
 
 // LimitBacklog sets the room. Keys that wait to be attached take up to about four times that.
-func (f *Frontier) LimitBacklog(room int64) { f.backlogRoom.Store(room) }
+// Without it each store has offerRoom, and nothing bounds their sum.
+func (f *Frontier) LimitBacklog(room int64) {
+	f.backlogRoom.Store(room)
+	f.mostOfAStore.Store(room)
+}
 
 func (f *Frontier) hasRoomForReports() bool { return f.claimBytes.Load() < f.backlogRoom.Load() }
 func (f *Frontier) hasRoomToPrepare() bool  { return f.wantedBytes.Load() < f.backlogRoom.Load()/4 }
 
 // The next four are for a caller that shares the frontier's lock.
 
-func (f *Frontier) wantedRoom() int { return f.storeRoom(f.wantedBytes.Load()) }
-func (f *Frontier) claimRoom() int  { return f.storeRoom(f.claimBytes.Load() / claimShares) }
+func (f *Frontier) wantedRoom() int { return f.storeRoom(f.wantedBytes.Load(), 1) }
+func (f *Frontier) claimRoom() int  { return f.storeRoom(f.claimBytes.Load(), claimShares) }
 
 // listRoom is for one answer, and for the ranges that a store has listed.
-func (f *Frontier) listRoom() int { return min(f.wantedRoom(), f.claimRoom()) / 4 }
+func (f *Frontier) listRoom() int { return min(f.wantedRoom(), f.claimRoom(), offerRoom) / 4 }
 
-// storeRoom returns what each store may take, while all have taken so much.
-func (f *Frontier) storeRoom(taken int64) int {
+// storeRoom returns what each store may take, while all have taken so much of some rooms: as much as it leaves free.
+func (f *Frontier) storeRoom(taken, rooms int64) int {
 	room := f.backlogRoom.Load()
-	if taken < room {
-		return offerRoom
+	if free := rooms*room - taken; free > 0 {
+		return int(max(min(free, f.mostOfAStore.Load()), offerRoom))
 	}
 	return min(max(int(room)/max(len(f.streams), 1), leastOfferRoom), offerRoom)
 }

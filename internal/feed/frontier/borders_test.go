@@ -46,6 +46,11 @@ func TestTheBordersOfMergedRegionsAreForgotten(t *testing.T) {
 }
 
 func TestARegionMovesDuringALargeTransactionWithNoMemoryToSpare(t *testing.T) {
+	t.Run("handed over", func(t *testing.T) { moveDuringALargeTransaction(t, true) })
+	t.Run("with nothing known of its writes", func(t *testing.T) { moveDuringALargeTransaction(t, false) })
+}
+
+func moveDuringALargeTransaction(t *testing.T, known bool) {
 	c := twoOwners(t)
 	c.Limit(c.RegionBytes())
 	var holds []holdtree.Hold
@@ -55,6 +60,10 @@ func TestARegionMovesDuringALargeTransactionWithNoMemoryToSpare(t *testing.T) {
 		c.apply(c.stores[0], storewire.Event{Kind: storewire.Hold, Txn: hold.Txn, Change: region.Change{Key: []byte(hold.Key), Timestamp: hold.After}})
 	}
 	c.tick()
+	held := holds[0].After
+	for i := 0; i < len(holds) && !known; i++ {
+		holds[i].After = 0
+	}
 	c.apply(c.stores[0], storewire.Event{Kind: storewire.Leave, Keys: lowKeys})
 	c.apply(c.stores[2], storewire.Event{Kind: storewire.Offer, Keys: lowKeys})
 	for range 5 {
@@ -62,7 +71,7 @@ func TestARegionMovesDuringALargeTransactionWithNoMemoryToSpare(t *testing.T) {
 		c.tick()
 	}
 	require.Less(t, c.RegionBytes(), int64(1<<20))
-	require.Equal(t, holds[0].After, c.Advance())
+	require.Equal(t, held, c.Advance())
 	for _, hold := range holds {
 		c.apply(c.stores[2], storewire.Event{Kind: storewire.Unhold, Txn: hold.Txn, Change: region.Change{Key: []byte(hold.Key)}})
 	}

@@ -81,9 +81,9 @@ type Frontier struct {
 	pieceBytes, pieceLimit atomic.Int64
 	// claimBytes is what the claims take. They keep no keys from being attached, since that is what ends them.
 	claimBytes atomic.Int64
-	// wantedBytes is what the ranges take that are wanted of all stores, and backlogRoom bounds both.
-	wantedBytes, backlogRoom atomic.Int64
-	vague                    vagueClaims
+	// wantedBytes is what the ranges take that are wanted of all stores, and backlogRoom bounds both. No store takes over mostOfAStore, or offerRoom if that is more.
+	wantedBytes, backlogRoom, mostOfAStore atomic.Int64
+	vague                                  vagueClaims
 	// holdBytes is what the holds took at the last Advance.
 	holdBytes atomic.Int64
 	zoning
@@ -130,7 +130,7 @@ func New(out Output) *Frontier {
 	f.version.Store(1)
 	f.vague.ranges = map[*source]region.Range{}
 	f.Limit(math.MaxInt64)
-	f.LimitBacklog(math.MaxInt64 / claimShares)
+	f.backlogRoom.Store(math.MaxInt64 / claimShares)
 	f.sources.all.Store(new([]*source))
 	f.sources.add(0, Unclaimed, 0) // stopped
 	f.sources.add(0, Unclaimed, 0) // unclaimed

@@ -100,3 +100,12 @@ func TestLongRanksAreForgottenWithTheirPieces(t *testing.T) {
 	}
 	require.Less(t, c.RegionBytes(), before+int64(c.pieces())*2*longRankBytes)
 }
+
+func TestALoneHeirMayTakeMuchOfTheRoom(t *testing.T) {
+	c := twoOwners(t)
+	c.LimitBacklog(16 * offerRoom)
+	c.stores[0].Disconnect()
+	c.applyEach(c.stores[2], storewire.Offer, shortRanges(100_000))
+	require.True(t, c.vague.isEmpty())
+	require.False(t, c.stores[2].swamped)
+}

@@ -7,7 +7,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// The ranges that are wanted of a store may take offerRoom. So may its claims, and the keys that wait for its tick.
+// The ranges that are wanted of a store may take offerRoom while any room is free. So may its claims, and the keys that wait for its tick.
 // Each counts for rangeBytes and its keys.
 const offerRoom, rangeBytes = 8 << 20, 128
 

@@ -187,7 +187,7 @@ func (z *zone) markPieces(keys region.Range, c claimant) {
 	})
 }
 
-// vagueToList returns the rest of the range of the store's vague claim, if a lane should have it listed now. That is at most once a tick.
+// vagueToList returns the rest of the range of the store's vague claim, if a lane should have it listed now. That is once a tick, or at once while the lists get exact claims that fit.
 func (s *Stream) vagueToList(in Lane) (keys region.Range, due bool) {
 	if in != Urgent || s.clarifiedIn == s.ticks || slices.ContainsFunc(s.scans, func(c *Scan) bool { return c.clarifies }) {
 		return keys, false
@@ -218,6 +218,9 @@ func (s *Stream) clarify(scan *Scan) {
 		vague.end(s.source)
 	} else if fromStart {
 		vague.set(s.source, region.Range{Start: answer.Next, End: keys.End})
+		if len(answer.Parts) > 0 && s.share.claimBytes() < s.frontier.claimRoom()/2 {
+			s.clarifiedIn--
+		}
 	}
 }
 
