@@ -22,3 +22,8 @@ Having the giver say that it never sent the region was the other way considered.
 **Cost.** One more write for each move and each start. Two sections of the snapshot, from version 7, with up to 300 bytes for each store.
 
 **Tests.** `TestALostTakerExpiresOnlyTheFeedsOfARegionThatReachedIt` and `TestARegionThatAnotherOvertookOnItsWayToALostTakerKeepsItsFeeds`.
+
+## A way to end it, not built
+
+Any count of moves that are told apart is an edge, so a higher one was not tried. The replicas would have to know which moves are outstanding. A giver would tell them of each release before it sends the region, and the taker strike that off before it serves it, also after a restart.
+The list is then no longer than the pending orders. That is one more write for each move, a new section of the snapshot, and a new duty for givers that must hold across an upgrade. A mistake in it returns a region that the taker has written to, which loses writes where today a feed expires. So it needs the model first.
