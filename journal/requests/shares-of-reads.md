@@ -22,7 +22,7 @@ A gateway can still be slow or short of cores, so the client has the last word.
 
 ## A replica's turns
 
-Turns stay in one heap. A connection's work is priced by its party's part of the connections that are waiting, which gives each party one share without a second level of queues. A party is a certificate's holder. The cluster's own connections are one party, whose work is divided by the number of the others, so it has half. Light connections still go first.
+Parties take turns, and connections within each. One heap, with each connection's work priced by its party's size, was built first, and [lost to connections that came and went](../bugs/GG2.md). A party is a certificate's holder. The cluster's own connections are one party, whose work is divided by the number of the others, so it has half. Light connections still go first.
 
 Without TLS a client's own word makes it part of the cluster. With TLS its role does.
 

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"quarry.example/quarry/internal/fairshare"
 )
 
 // Limits are the fixed bounds of a Budget.
@@ -50,6 +52,9 @@ type Budget struct {
 	congested func() bool
 	// readers and writers hold the open connections.
 	readers, writers map[*Client]struct{}
+	// parties has those of the holders that are connected.
+	parties map[fairshare.Claimant]*party
+	own     party
 	// openBytes is what the readers take, and writerBytes the writers.
 	openBytes, writerBytes int
 	// crowdedUntil is a second after a connection was last closed to make room.
@@ -62,9 +67,9 @@ func New(limits Limits, work func([]*Job)) *Budget {
 	b := &Budget{
 		limits: limits, work: work, cpuTimeOf: cpuTimeOf, accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
+		parties: map[fairshare.Claimant]*party{}, own: party{own: true},
 	}
 	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes
-	b.lanes[small].parties.waiting, b.lanes[large].parties.waiting = map[party]int{}, map[party]int{}
 	return b
 }
 

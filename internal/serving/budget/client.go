@@ -34,7 +34,9 @@ type Client struct {
 	openBytes, requestBytes, answerBytes int
 	// tenant is 0 for any other caller.
 	tenant fairshare.Claimant
-	party  party
+	// inParty says that its party counts it.
+	party   *party
+	inParty bool
 	// moved is when the client last made progress with the memory that it holds.
 	moved time.Time
 }
@@ -59,6 +61,7 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	}
 
 	b.mu.Lock()
+	c.joinParty(b.partyOf(0))
 	if len(b.readers)+len(b.writers) >= b.limits.Connections {
 		// Writers may take three quarters of the places, so that a leak among them shuts nobody out.
 		if len(b.readers) > b.limits.Connections/4 {
@@ -77,7 +80,10 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	}
 	return context.WithValue(ctx, clientKey{}, c), func() {
 		disconnect()
-		c.Exempt()
+		b.mu.Lock()
+		defer b.unlock()
+		c.leave()
+		c.leaveParty()
 	}
 }
 
@@ -85,7 +91,7 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 func (c *Client) Claim(claimant fairshare.Claimant) {
 	c.budget.mu.Lock()
 	defer c.budget.mu.Unlock()
-	if c.party = (party{holder: claimant}); claimant.IsTenant() {
+	if c.joinParty(c.budget.partyOf(claimant)); claimant.IsTenant() {
 		c.tenant = claimant
 	}
 }

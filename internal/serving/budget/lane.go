@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"container/heap"
 	"math"
 	"runtime"
 	"slices"
@@ -38,14 +37,15 @@ type lane struct {
 	jobs, weight int
 	workers      int
 	spent        bucket.Bucket
-	// virtualTime is the start tag of the latest round.
-	virtualTime time.Duration
-	// light holds the clients with jobs that go first, and heavy the others.
-	light, heavy queues
-	parties      parties
+	// clock is that of the parties' turns.
+	clock
+	// light holds the clients with jobs that go first. heavy counts the others, which wait in their parties' stakes.
+	light  order[*queue]
+	heavy  int
+	stakes order[*stake]
 }
 
-func (l *lane) clients() int { return len(l.light) + len(l.heavy) }
+func (l *lane) clients() int { return len(l.light) + l.heavy }
 
 func (l *lane) slots() int {
 	return min(int(math.Ceil(l.cores)), MostWorkers)
@@ -108,6 +108,8 @@ type charge struct {
 	queue        *queue
 	jobs, weight int
 	outside      time.Duration
+	// light says that it went first, which its party does not pay for.
+	light bool
 }
 
 // runRound does the jobs whose turn it is. It releases the lock meanwhile.
@@ -134,7 +136,10 @@ func (b *Budget) runRound(l *lane, r *round) {
 	b.mu.Lock()
 
 	for _, c := range r.charges {
-		c.queue.used += l.parties.price(c.queue, used*time.Duration(c.weight)/time.Duration(weight)+c.outside)
+		work := used*time.Duration(c.weight)/time.Duration(weight) + c.outside
+		if c.queue.used += work; !c.light {
+			l.chargeStake(c.queue.stake, c.queue.client.party.own, work)
+		}
 		c.queue.credit -= c.outside
 		c.queue.place()
 		total += time.Duration(price) * c.outside
@@ -161,20 +166,21 @@ func (r *round) take(l *lane, now time.Time) (weight int) {
 	r.jobs, r.charges = r.jobs[:0], r.charges[:0]
 	for weight < turnWeight && l.clients() > 0 {
 		// Light clients' turns are the dearest for each answer, so they must not take all that the others would get.
-		from := &l.heavy
-		if len(l.heavy) == 0 || len(l.light) > 0 && weight < turnWeight/2 {
-			from = &l.light
+		light, from := l.heavy == 0 || len(l.light) > 0 && weight < turnWeight/2, l.light
+		if !light {
+			from = l.stakes[0].heavy
 		}
-		q := heap.Pop(from).(*queue)
-		if len(q.jobs) == 0 || q.client.backedUp() {
+		q, s := from[0], from[0].stake
+		if q.unplace(); len(q.jobs) == 0 || q.client.backedUp() {
 			continue
 		}
-		if !q.goesFirst() {
-			l.virtualTime = max(l.virtualTime, q.used)
+		if !light {
+			l.virtualTime, s.virtualTime = max(l.virtualTime, s.rank), max(s.virtualTime, q.used)
+			s.used = max(s.used, s.rank)
 		}
-		q.used, q.client.moved = l.virtualTime, now
+		q.used, q.client.moved = s.virtualTime, now
 		// All that a client gets in a round shares a write, so falling behind makes its jobs cheaper.
-		c := charge{queue: q, weight: writeWeight}
+		c := charge{queue: q, weight: writeWeight, light: light}
 		for ; c.weight < turnWeight && len(q.jobs) > 0; c.jobs++ {
 			job := q.pop(now)
 			r.jobs, c.weight = append(r.jobs, job), c.weight+job.weight()

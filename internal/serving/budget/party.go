@@ -1,56 +1,106 @@
 package budget
 
 import (
+	"container/heap"
 	"time"
 
 	"quarry.example/quarry/internal/fairshare"
 )
 
-// party is the connections that have one share of a lane between them, however many they are: those of a certificate's
-// holder, or all that are the cluster's own. Those have as much as all other parties together, since others wait for their answers.
+// party is the connections that have one share of each lane between them, however many they are and however briefly they last:
+// those of a certificate's holder, or all that are the cluster's own.
 type party struct {
 	holder fairshare.Claimant
-	own    bool
+	// own gives it as much as all other parties together, since others wait for its answers.
+	own     bool
+	clients int
+	stakes  [2]stake
 }
 
-var ownParty = party{own: true}
+// stake is a party's place in one lane. Parties take turns as the clients within each do.
+type stake struct {
+	turn[*stake]
+	// heavy holds its clients that have jobs and do not go first.
+	heavy order[*queue]
+	clock
+}
+
+// clock is the virtual time of some turns.
+type clock struct {
+	// virtualTime is the start tag of the latest turn.
+	virtualTime time.Duration
+	// entry is where one begins who had no jobs. It goes on with all work, or a stream of newcomers would hold virtualTime still, and starve the rest.
+	entry time.Duration
+}
+
+func (c *clock) advance(by time.Duration) { c.entry = max(c.entry, c.virtualTime) + by }
+
+func (s *stake) seat() *turn[*stake] { return &s.turn }
 
 // ServeCluster says that the connection is a store's, a feed server's or a planner's.
 func (c *Client) ServeCluster() {
 	c.budget.mu.Lock()
 	defer c.budget.mu.Unlock()
-	c.party = ownParty
+	c.joinParty(&c.budget.own)
 }
 
-// parties counts the connections that have jobs waiting in one lane, of each party and of all.
-type parties struct {
-	waiting map[party]int
-	all     int
+func (b *Budget) partyOf(holder fairshare.Claimant) *party {
+	if b.parties[holder] == nil {
+		b.parties[holder] = &party{holder: holder}
+	}
+	return b.parties[holder]
 }
 
-func (p *parties) enter(q *queue) {
-	q.party = q.client.party
-	p.waiting[q.party]++
-	p.all++
-}
-
-func (p *parties) leave(q *queue) {
-	p.all--
-	if p.waiting[q.party]--; p.waiting[q.party] == 0 {
-		delete(p.waiting, q.party)
+func (c *Client) joinParty(p *party) {
+	if c.party == p {
+		return
+	}
+	c.leaveParty()
+	c.party, c.inParty = p, true
+	p.clients++
+	for i := range c.queues {
+		q := &c.queues[i]
+		waits := q.in != nil
+		q.unplace()
+		if q.stake, q.used = &p.stakes[i], 0; waits {
+			q.place()
+		}
 	}
 }
 
-// price returns what some work of q's counts for, in the order of turns. That is the work itself if only its party waits.
-func (p *parties) price(q *queue, work time.Duration) time.Duration {
-	if len(q.jobs) == 0 {
-		p.enter(q)
-		defer p.leave(q)
+// leaveParty forgets a party with its last client. Their jobs that still wait keep its stakes.
+func (c *Client) leaveParty() {
+	if p := c.party; c.inParty {
+		if p.clients--; p.clients == 0 && !p.own {
+			delete(c.budget.parties, p.holder)
+		}
 	}
-	count := len(p.waiting)
-	factor := float64(p.waiting[q.party]*count) / float64(p.all)
-	if q.party.own && count > 1 {
-		factor /= float64(count - 1)
+	c.inParty = false
+}
+
+// placeStake puts s in its place in the lane, if it has heavy clients.
+func (l *lane) placeStake(s *stake) {
+	if s.in != nil {
+		heap.Remove(s.in, s.index)
 	}
-	return time.Duration(float64(work) * factor)
+	if len(s.heavy) > 0 {
+		s.rank = max(s.used, l.virtualTime)
+		heap.Push(&l.stakes, s)
+	}
+}
+
+// chargeStake is for the work of a heavy client's turn.
+func (l *lane) chargeStake(s *stake, own bool, work time.Duration) {
+	work = min(work, longestDebt)
+	s.advance(work / time.Duration(len(s.heavy)+1))
+	others := len(l.stakes)
+	if s.in != nil {
+		others--
+	}
+	l.advance(work / time.Duration(2*others+2))
+	if own {
+		work /= time.Duration(max(others, 1))
+	}
+	s.used += work
+	l.placeStake(s)
 }

@@ -44,11 +44,55 @@ func TestATenantGainsNoTurnsByOpeningMoreConnections(t *testing.T) {
 		run(t, limits, func(t *testing.T, r *rig) {
 			many := r.crowd(100, cost, func(_ int, c *Client) { c.Claim(holder(1)) })
 			requireEqualWork(t, many, r.crowd(2, cost, func(_ int, c *Client) { c.Claim(holder(2)) }))
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			require.Equal(t, 2, len(r.lanes[small].parties.waiting)+len(r.lanes[large].parties.waiting))
 		})
 	}
+}
+
+// redial has so many workers each dial anew for every read, and returns the work that they get together.
+func (r *rig) redial(workers int, cost time.Duration, as fairshare.Claimant) *atomic.Int64 {
+	worked := new(atomic.Int64)
+	for range workers {
+		r.running.Go(func() {
+			for r.ctx.Err() == nil {
+				ctx, leave := r.Join(r.ctx)
+				ClientOf(ctx).Claim(as)
+				if _, err := work(ctx, cost); err == nil {
+					worked.Add(int64(cost))
+				}
+				leave()
+			}
+		})
+	}
+	return worked
+}
+
+func TestATenantGainsNoTurnsByDiallingAnewForEachRead(t *testing.T) {
+	for _, introduce := range []func(int, *Client){func(_ int, c *Client) { c.Claim(holder(2)) }, func(_ int, c *Client) { c.ServeCluster() }} {
+		run(t, limits, func(t *testing.T, r *rig) {
+			requireEqualWork(t, r.redial(32, time.Millisecond, holder(1)), r.crowd(1, 3*time.Millisecond, introduce))
+		})
+	}
+}
+
+func TestConnectionsThatComeAndGoStarveNoOtherOfTheSameHolder(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		r.redial(9, time.Millisecond, 0)
+		kept := r.flood(2, time.Millisecond)
+		time.Sleep(2 * time.Second)
+		require.Greater(t, kept.Load(), int64(2*time.Second/25))
+	})
+}
+
+func TestAPartyIsForgottenWithItsLastConnection(t *testing.T) {
+	b := New(limits, nil)
+	for i := range 100 {
+		ctx, leave := b.Join(t.Context())
+		if ClientOf(ctx).Claim(holder(i)); i%2 == 0 {
+			ClientOf(ctx).ServeCluster()
+		}
+		leave()
+	}
+	require.Empty(t, b.parties)
 }
 
 func TestTheClustersOwnReadsHaveHalfOfALaneHoweverManyRoutersAsk(t *testing.T) {

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 )
 
@@ -18,19 +19,14 @@ type queue struct {
 	client *Client
 	lane   *lane
 	jobs   []*Job
-	// party is the client's, as of when it last had no jobs.
-	party party
-	// used is the virtual time at which the client's last job ended.
-	used time.Duration
+	// stake is that of the client's party.
+	stake *stake
+	turn[*queue]
 	// credit, as of creditAt, falls while the client has jobs waiting and rises while it has none. Work
 	// done would not tell a light client from a greedy one: among ten thousand, each greedy one gets
 	// less than a light one asks for.
 	credit   time.Duration
 	creditAt time.Time
-	// in is the lane's heap that it is in, or nil. rank orders that, lowest first, and index is its place.
-	in    *queues
-	rank  time.Duration
-	index int
 }
 
 func (q *queue) goesFirst() bool { return q.credit > 0 && q == &q.client.queues[small] }
@@ -42,11 +38,6 @@ func (q *queue) count(job *Job, sign int, now time.Time) {
 		passed = -passed
 	}
 	q.credit, q.creditAt = min(max(q.credit+passed, -mostCredit), mostCredit), now
-	if sign > 0 && len(q.jobs) == 0 {
-		q.lane.parties.enter(q)
-	} else if sign < 0 && len(q.jobs) == 1 {
-		q.lane.parties.leave(q)
-	}
 	q.lane.jobs += sign
 	q.lane.weight += sign * job.weight()
 	if job.Bytes > 0 {
@@ -57,6 +48,12 @@ func (q *queue) count(job *Job, sign int, now time.Time) {
 func (q *queue) push(job *Job, now time.Time) {
 	q.count(job, 1, now)
 	q.jobs = append(q.jobs, job)
+	if len(q.jobs) == 1 {
+		q.used = max(q.used, q.stake.entry)
+		if q.stake.in == nil {
+			q.stake.used = max(q.stake.used, q.lane.entry)
+		}
+	}
 	if q.in == nil {
 		q.place()
 	}
@@ -74,41 +71,73 @@ func (q *queue) pop(now time.Time) *Job {
 	return job
 }
 
+func (q *queue) seat() *turn[*queue] { return &q.turn }
+
 // place puts q in its place in the lane, if it has jobs.
 func (q *queue) place() {
-	if q.in != nil {
-		heap.Remove(q.in, q.index)
-	}
-	switch {
+	q.unplace()
+	switch s := q.stake; {
 	case len(q.jobs) == 0:
 	case q.goesFirst():
 		q.rank = -q.credit
 		heap.Push(&q.lane.light, q)
 	default:
-		q.rank = max(q.used, q.lane.virtualTime)
-		heap.Push(&q.lane.heavy, q)
+		q.rank = max(q.used, s.virtualTime)
+		heap.Push(&s.heavy, q)
+		if q.lane.heavy++; s.in == nil {
+			q.lane.placeStake(s)
+		}
 	}
 }
 
-// queues is a heap.
-type queues []*queue
+func (q *queue) unplace() {
+	from := q.in
+	if from == nil {
+		return
+	}
+	if heap.Remove(from, q.index); from == &q.lane.light {
+		return
+	}
+	if q.lane.heavy--; len(*from) == 0 {
+		q.lane.placeStake(q.stake)
+	}
+}
 
-func (h queues) Len() int           { return len(h) }
-func (h queues) Less(i, j int) bool { return h[i].rank < h[j].rank }
+// turn is the place of a client, or of a party, among those that it takes turns with.
+type turn[T seated[T]] struct {
+	// used is the virtual time at which its last job ended.
+	used time.Duration
+	// in is the heap that it is in, or nil. rank orders that, lowest first, and index is its place.
+	in    *order[T]
+	rank  time.Duration
+	index int
+}
 
-func (h queues) Swap(i, j int) {
+type seated[T seated[T]] interface{ seat() *turn[T] }
+
+var (
+	_ seated[*queue] = (*queue)(nil)
+	_ seated[*stake] = (*stake)(nil)
+)
+
+// order is a heap.
+type order[T seated[T]] []T
+
+func (h order[T]) Len() int           { return len(h) }
+func (h order[T]) Less(i, j int) bool { return h[i].seat().rank < h[j].seat().rank }
+
+func (h order[T]) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
+	h[i].seat().index, h[j].seat().index = i, j
 }
 
-func (h *queues) Push(x any) {
-	q, _ := x.(*queue)
-	q.in, q.index, *h = h, len(*h), append(*h, q)
+func (h *order[T]) Push(x any) {
+	next, _ := x.(T)
+	next.seat().in, next.seat().index, *h = h, len(*h), append(*h, next)
 }
 
-func (h *queues) Pop() any {
-	last := len(*h) - 1
-	q := (*h)[last]
-	q.in, (*h)[last], *h = nil, nil, (*h)[:last]
-	return q
+func (h *order[T]) Pop() any {
+	last := (*h)[len(*h)-1]
+	last.seat().in, *h = nil, slices.Delete(*h, len(*h)-1, len(*h))
+	return last
 }
