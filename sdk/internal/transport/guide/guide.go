@@ -54,7 +54,9 @@ func Ask(ctx context.Context, config *tls.Config, server security.Server, addres
 // Serve answers a connection's one question with what answer returns. That is told of replicas only if a replica calls.
 func Serve(ctx context.Context, conn net.Conn, answer func(told Replicas) []string) {
 	caller := security.PeerOf(ctx)
-	if security.LogIfDenied(ctx, security.OpRead, caller.May(security.OpRead)) != nil {
+	// It tells no more than a replica's status does.
+	const operation = quarryv1.ClusterService_Status_FullMethodName
+	if security.LogIfDenied(ctx, operation, caller.May(operation)) != nil {
 		return
 	}
 	_ = conn.SetDeadline(time.Now().Add(patience))
