@@ -10,4 +10,7 @@
 
 **Test.** `TestACrowdThatWaitsForAStoreHoldsUpNoSubscriberToOtherKeys` has subscribers whose questions touch all 64 ranges.
 
-**Cost.** None measured.
+**The same elsewhere.** Contents of several prefixes also took memory for every range at once, and read one at a time. With `--memory 512MiB`, 70 such subscribers did not fit.
+Each range is now asked for once the one before has ended (`TestACrowdThatWantsTheContentsOfManyRangesIsAdmittedWhole`).
+
+**Cost.** Such contents take a round trip more for each range.

@@ -287,3 +287,25 @@ func TestStatusAndLagBlameTheStoreThatKeepsAFeedWaiting(t *testing.T) {
 	mend()
 	inTime(t, "the feeds", []func(){reading.Wait})
 }
+
+// Each range has more contents than credit, so a server cannot finish any before it is read.
+func TestACrowdThatWantsTheContentsOfManyRangesIsAdmittedWhole(t *testing.T) {
+	t.Parallel()
+	c := startCramped(t)
+	ranges := prefixes('a')
+	for _, keys := range ranges {
+		c.stores[0].Put(make([]byte, 100<<10), keys.Start)
+	}
+	// The memory for subscribers has room to read 3,700 ranges at once.
+	var last source
+	for range 70 {
+		last = c.inGo(client.SubscribeOptions{Ranges: ranges, Contents: true})
+	}
+	changes := 0
+	inTime(t, "the contents", []func(){func() {
+		for batch, err := (client.Batch{}), error(nil); assert.NoError(t, err) && batch.Resolved == 0; changes += len(batch.Changes) {
+			batch, err = last()
+		}
+	}})
+	require.Equal(t, len(ranges), changes)
+}

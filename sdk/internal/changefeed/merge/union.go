@@ -29,19 +29,28 @@ func Follow(ranges []region.Range, config Config, now time.Time) Reader {
 	if config.Keys = ranges[0]; len(ranges) == 1 {
 		return New(config, now)
 	}
-	u := &union{every: config.ResolvedEvery, told: config.After}
-	config.ResolvedEvery = min(config.ResolvedEvery, resumePointEvery)
-	for _, config.Keys = range ranges {
-		u.feeds = append(u.feeds, New(config, now))
-	}
-	if config.Contents {
-		u.owing = slices.Clone(u.feeds)
+	u := &union{config: config, unopened: ranges, every: config.ResolvedEvery, told: config.After}
+	u.config.ResolvedEvery = min(config.ResolvedEvery, resumePointEvery)
+	// Contents are read one range at a time, and the others would only hold their servers' memory meanwhile. Questions give theirs up.
+	for u.openNext(now); len(u.unopened) > 0 && (!config.Contents || config.PreviousOf != nil); {
+		u.openNext(now)
 	}
 	return u
 }
 
+func (u *union) openNext(now time.Time) {
+	u.config.Keys, u.unopened = u.unopened[0], u.unopened[1:]
+	f := New(u.config, now)
+	if u.feeds = append(u.feeds, f); u.config.Contents {
+		u.owing = append(u.owing, f)
+	}
+}
+
 // union is resolved as far as each of its feeds has said.
 type union struct {
+	config Config
+	// unopened are the ranges whose contents have yet to be asked for.
+	unopened []region.Range
 	// feeds are in the order in which they were last tried. owing are those whose contents have yet to end, in key order.
 	feeds, owing []*Feed
 	// inParts is the feed that is in the middle of a change.
@@ -97,7 +106,9 @@ func (u *union) pass(f *Feed, m feedwire.Message, now time.Time) feedwire.Messag
 		u.inParts = f
 	}
 	if u.InContents() && !f.inContents {
-		if u.owing = u.owing[1:]; !u.InContents() {
+		if u.owing = u.owing[1:]; len(u.unopened) > 0 {
+			u.openNext(now)
+		} else if !u.InContents() {
 			m.Resolved, u.toldAt = u.told, now
 			return m
 		}
