@@ -43,9 +43,10 @@ The question is ended on the newcomer's goroutine, since its own may be stuck in
 
 ## A dead store within a feed
 
-The server may now leave out the changes whose store has failed, or has not resolved them. It decides that as it does for history behind a stuck key, and not by a timer, so a slow store is still waited for.
+The server may now leave out the changes whose store has failed, or has not resolved them. It decides that as it does for history behind a stuck key, so a slow store is still waited for.
 The client sets those changes aside with all later ones to their keys, and holds its resolved timestamp before the oldest ([KN17](../bugs/KN17.md)).
-It keeps one question about the first of them open, which is short and makes retention wait. Every 5 s it asks about them all, since they may be of two stores.
+It keeps one question about the oldest open, which is short and makes retention wait. It asks about them all after pauses that double up to 5 s, since they may be of two stores.
+At first one question did both jobs in turn, which let feeds [expire](../bugs/GF1.md) and [wait](../bugs/GF2.md).
 
 A server that gathers for another drops the permission, since a long answer that is begun again must be the same one.
 

@@ -15,8 +15,10 @@ import (
 const (
 	// waitingBytes is about how much of a feed waits for its previous values at once, and how much more for stores that do not answer.
 	waitingBytes = 8 << 20
-	// askAllEvery is how often those are all asked about, while the first of them stays unanswered.
-	askAllEvery = 5 * time.Second
+	// Those are asked about after pauses that double, up to longestHeldPause.
+	longestHeldPause = 5 * time.Second
+	// watchPause is well within the time for which a feed server remembers that the retention point must wait.
+	watchPause = 200 * time.Millisecond
 	// A question that finds no memory is followed by one that is shrink times shorter, after a pause that doubles. One that ends, by a longer.
 	shrink, shortestAskPause, longestAskPause = 4, 20 * time.Millisecond, time.Second
 )
@@ -26,6 +28,11 @@ type lookback struct {
 	// fresh is asked about as it comes, and the feed itself is not read meanwhile. held is what the answers have left out,
 	// and the later changes to the same keys. The others go on beside it.
 	fresh, held inquiry
+	// watch is about the oldest of held, and waits for its store. That keeps the retention point waiting, and tells when the store is back.
+	// It is nil until watchDue, and was asked after watchAfter.
+	watch      merge.Reader
+	watchDue   time.Time
+	watchAfter region.Timestamp
 	// gathered says that fresh takes no more until it is empty.
 	gathered bool
 	// resolved is the feed's, and told the last that has been passed on.
@@ -39,9 +46,7 @@ type inquiry struct {
 	answers     merge.Reader
 	parts       shelf.Parts
 	asked, most int
-	// patient says that the question is about the first change alone, and waits for its store until due.
-	patient bool
-	// Otherwise due is when the next may be asked.
+	// due is when the next may be asked.
 	due   time.Time
 	pause time.Duration
 }
@@ -55,6 +60,7 @@ func (l *lookback) close() {
 	if l != nil {
 		l.fresh.hangUp()
 		l.held.hangUp()
+		l.endWatch()
 	}
 }
 
@@ -89,6 +95,9 @@ func (s *Subscription) neededValues(yield func([]byte) bool) {
 // one question is answered, the longer the next.
 func (s *Subscription) readWithPrevious() (Batch, error) {
 	l := s.lookback
+	if err := s.watchHeld(); err != nil {
+		return Batch{}, err
+	}
 	batch, some, err := s.inquire(&l.held)
 	reads := !l.gathered && !s.isFull(&l.held)
 	switch {
@@ -104,6 +113,11 @@ func (s *Subscription) readWithPrevious() (Batch, error) {
 	}
 	if !some && err == nil && batch.Resolved == 0 {
 		due := slices.Concat(l.fresh.dueAt(), l.held.dueAt())
+		if l.watch != nil {
+			due = append(due, l.watch.Due())
+		} else if !l.held.Empty() {
+			due = append(due, l.watchDue)
+		}
 		if reads {
 			due = append(due, s.feed.Due())
 		}
@@ -162,56 +176,94 @@ func (q *inquiry) dueAt() []time.Time {
 
 // inquire takes an inquiry one step further, if it can without waiting.
 func (s *Subscription) inquire(q *inquiry) (_ Batch, some bool, _ error) {
-	held := &s.lookback.held
-	switch now := time.Now(); {
-	case q.answers == nil && (q.Empty() || now.Before(q.due)):
-		return Batch{}, false, nil
-	case q.answers == nil:
-		s.ask(q, now)
-		return Batch{}, true, nil
-	case q.patient && now.After(q.due):
-		q.end(false, held)
-		return Batch{}, true, nil
-	case q.patient && !q.answers.InContents():
-		return Batch{}, false, previous.ErrUnanswered
+	l := s.lookback
+	if q.answers == nil {
+		if some = !q.Empty() && !time.Now().Before(q.due); some {
+			s.ask(q)
+		}
+		return Batch{}, some, nil
 	}
 	answers, some, err := s.decode(q.answers, &q.parts)
 	if errors.Is(err, refusal.Overloaded) {
-		q.most, q.pause = max(q.asked/shrink, 1), min(max(2*q.pause, shortestAskPause), longestAskPause)
-		q.end(false, held)
-		q.patient, q.due = false, time.Now().Add(q.pause)
+		q.most = max(q.asked/shrink, 1)
+		l.end(q, false)
+		q.pauseUpTo(longestAskPause)
 		return Batch{}, true, nil
 	} else if err != nil || !some {
 		return Batch{}, false, err
 	}
 	changes, err := q.Answer(answers.Changes)
-	if q.Answered() || !q.patient && !q.answers.InContents() {
-		q.most, q.pause = min(q.most*shrink, previous.MostChanges), 0
-		q.end(true, held)
+	if q.Answered() || !q.answers.InContents() {
+		q.most = min(q.most*shrink, previous.MostChanges)
+		if leftOut := l.end(q, true); leftOut && q == &l.held {
+			q.pauseUpTo(longestHeldPause)
+		} else {
+			q.hurry()
+		}
 	}
 	return Batch{Changes: changes}, true, err
 }
 
-func (s *Subscription) ask(q *inquiry, now time.Time) {
-	most, held := q.most, &s.lookback.held
-	if q.patient {
-		most, q.due = 1, now.Add(askAllEvery)
-	} else if q != held {
+func (s *Subscription) ask(q *inquiry) {
+	if held := &s.lookback.held; q != held {
 		q.Follow(&held.Waiting)
 	}
 	if !q.Empty() {
 		var question previous.Question
-		question, q.asked = q.Ask(most)
-		q.answers = s.follow(merge.Config{After: q.Before(), Contents: true, PreviousOf: question, LeavesOut: !q.patient})
+		question, q.asked = q.Ask(q.most)
+		q.answers = s.follow(merge.Config{After: q.Before(), Contents: true, PreviousOf: question, LeavesOut: true})
 	}
 }
 
-// end ends a question, and gives what it has left out to held. There a question that leaves some out is followed by a patient one.
-func (q *inquiry) end(ranOut bool, held *inquiry) {
+// end ends a question, and has held take what it has left out.
+func (l *lookback) end(q *inquiry, ranOut bool) (leftOut bool) {
 	q.hangUp()
-	leftOut := q.End(ranOut, &held.Waiting) > 0
-	q.patient, q.due = leftOut && q == held, time.Time{}
-	if leftOut && q != held && held.patient {
-		held.end(false, held) // These may not be of the store that it waits for.
+	if leftOut = q.End(ranOut, &l.held.Waiting) > 0; leftOut && q != &l.held {
+		l.held.hurry() // These may be stuck for much less long than the others.
+	}
+	return leftOut
+}
+
+func (q *inquiry) pauseUpTo(longest time.Duration) {
+	q.pause = min(max(2*q.pause, shortestAskPause), longest)
+	q.due = time.Now().Add(q.pause)
+}
+
+func (q *inquiry) hurry() { q.due, q.pause = time.Time{}, 0 }
+
+// watchHeld keeps the watch open while anything is held. Its answer is only a sign, and comes again with the others.
+func (s *Subscription) watchHeld() error {
+	l, now := s.lookback, time.Now()
+	if l.held.Empty() || l.held.Before() != l.watchAfter {
+		l.endWatch()
+	}
+	if l.held.Empty() || l.watch == nil && now.Before(l.watchDue) {
+		return nil
+	}
+	if l.watch == nil {
+		l.watchAfter = l.held.Before()
+		l.watch = s.follow(merge.Config{After: l.watchAfter, Contents: true, PreviousOf: l.held.AskOldest()})
+	}
+	for {
+		switch m, some, err := l.watch.Read(now); {
+		case len(m.Changes) > 0:
+			l.held.hurry()
+			fallthrough
+		case errors.Is(err, refusal.Overloaded):
+			l.endWatch()
+			l.watchDue = now.Add(watchPause)
+			return nil
+		case err != nil || !some:
+			return err
+		case !l.watch.InContents():
+			return previous.ErrUnanswered
+		}
+	}
+}
+
+func (l *lookback) endWatch() {
+	if l.watch != nil {
+		l.watch.Close()
+		l.watch = nil
 	}
 }

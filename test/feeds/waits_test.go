@@ -17,6 +17,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/shelf"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/probe"
@@ -308,4 +309,33 @@ func TestACrowdThatWantsTheContentsOfManyRangesIsAdmittedWhole(t *testing.T) {
 		}
 	}})
 	require.Equal(t, len(ranges), changes)
+}
+
+// It is that question for which the retention point waits.
+func TestAQuestionStaysWithADeadStoreWhileOtherChangesAreLeftOut(t *testing.T) {
+	t.Parallel()
+	c := startCramped(t)
+	c.awaitCapture()
+	after := c.Timestamp()
+	c.stores[1].Put(nil, []byte("x"))
+	c.awaitCapture()
+	c.stores[1].Stop()
+	next := c.inGo(client.SubscribeOptions{After: after, PreviousValues: true})
+	var reading sync.WaitGroup
+	t.Cleanup(reading.Wait)
+	reading.Go(func() {
+		for err := error(nil); err == nil; {
+			_, err = next()
+		}
+	})
+	waitsLong := func(s *quarryv1.Subscriber) bool { return s.GetState() == feedwire.StateUnanswered }
+	for n, began := 0, time.Now(); !slices.ContainsFunc(probe.Feeds(t.Context(), []string{c.feed.Addr}, nil, new(quarryv1.LagRequest))[0].Lag.GetSubscribers(), waitsLong); n++ {
+		require.Less(t, time.Since(began), harness.Patience)
+		// An earlier write to the same key stays open, so this change is left out too.
+		key := fmt.Append(nil, "a", n)
+		require.NoError(t, c.stores[0].Feed.Begin(2, key))
+		c.Timestamp()
+		c.stores[0].Put(nil, key)
+		time.Sleep(500 * time.Millisecond)
+	}
 }

@@ -23,18 +23,19 @@ const (
 	roundChanges, roundBytes = 8 << 10, 4 << 20
 	// It waits up to tickPatience for a store to tick past its changes, and holds memory for roundPatience in all.
 	tickPatience, roundPatience = 300 * time.Millisecond, time.Second
+	tickPause                   = tickPatience / 15
 )
 
 // Previous yields the answer for each change of a question, in order. It is otherwise like History, or with leavesOut like HistorySoFar.
 //
 // An answer is the Contents of one key, just before its change. Rounds only read many of those at once, where nothing is in the way.
 func (r *Reader) Previous(ctx context.Context, q previous.Question, leavesOut bool, yield func(*region.Change) error) error {
-	var lost map[uint64]bool
+	var leeway *leeway
 	if leavesOut {
-		lost = map[uint64]bool{}
+		leeway = newLeeway()
 	}
 	for size := roundChanges; len(q) > 0; {
-		rd := &round{Reader: r, yield: yield, lost: lost}
+		rd := &round{Reader: r, yield: yield, leeway: leeway}
 		for _, c := range q.All() {
 			if rd.changes = append(rd.changes, answer{Change: c}); len(rd.changes) == size {
 				break
@@ -59,11 +60,26 @@ type round struct {
 	changes []answer
 	done    int
 	yield   func(*region.Change) error
-	// lost is nil unless changes may be left out. It has the stores that have failed the question.
-	lost map[uint64]bool
+	// leeway is nil unless changes may be left out.
+	leeway *leeway
 	// bytes is the length of what the stores had to send.
 	bytes atomic.Int64
 }
+
+// leeway is a question's that may leave changes out.
+type leeway struct {
+	// lost has the stores that have failed it.
+	lost map[uint64]bool
+	// pauses is how often it will still wait for a tick, a move or an open write. Those usually end soon.
+	pauses int
+}
+
+func newLeeway() *leeway {
+	return &leeway{lost: map[uint64]bool{}, pauses: int(roundPatience / tickPause)}
+}
+
+// hasLost may be called on nil.
+func (l *leeway) hasLost(store uint64) bool { return l != nil && l.lost[store] }
 
 type answer struct {
 	region.Change
@@ -120,13 +136,10 @@ func (rd *round) answerAlone(ctx context.Context) (leftOut bool, err error) {
 		}
 		return err
 	}
-	key := keymap.Point(c.Key)
-	alone := &reading{Reader: rd.Reader, left: storewire.Asked{Keys: key, Purpose: storewire.Contents}, through: c.Timestamp - 1, yield: give, lost: rd.lost}
-	if rd.lost != nil {
-		alone.skip = func(region.Range) { leftOut = true }
-	}
-	if leftOut = len(rd.lost) > 0 && rd.lost[rd.owners(key, alone.through, 1)[0].Leader]; !leftOut {
-		err = alone.run(ctx)
+	if rd.leeway == nil {
+		err = rd.Contents(ctx, keymap.Point(c.Key), c.Timestamp-1, give)
+	} else {
+		leftOut, err = rd.readOrLeaveOut(ctx, keymap.Point(c.Key), c.Timestamp-1, give)
 	}
 	switch {
 	case err != nil || yielded:
@@ -137,6 +150,23 @@ func (rd *round) answerAlone(ctx context.Context) (leftOut bool, err error) {
 	// The key's later changes could not be passed on before this one.
 	for rd.done < len(rd.changes) && bytes.Equal(rd.changes[rd.done].Key, c.Key) {
 		rd.done++
+	}
+	return true, nil
+}
+
+// readOrLeaveOut is Contents for one key. It waits for no store that has failed, and for anything else only while the leeway lasts.
+func (rd *round) readOrLeaveOut(ctx context.Context, key region.Range, at region.Timestamp, yield func(*region.Change) error) (leftOut bool, err error) {
+	l := rd.leeway
+	for !l.hasLost(rd.owners(key, at, 1)[0].Leader) {
+		leftOut = false
+		alone := &reading{Reader: rd.Reader, left: storewire.Asked{Keys: key, Purpose: storewire.Contents}, through: at, yield: yield, lost: l.lost}
+		alone.skip = func(region.Range) { leftOut = true }
+		if err := alone.run(ctx); err != nil || !leftOut || l.pauses == 0 {
+			return leftOut, err
+		}
+		if l.pauses--; !wake.Sleep(ctx, tickPause) {
+			return false, context.Cause(ctx)
+		}
 	}
 	return true, nil
 }
@@ -165,7 +195,7 @@ func (rd *round) plan() (all []*lookup) {
 		}
 		key, newest := keymap.Point(changes[0].Key), changes[n-1].Timestamp
 		store := rd.owners(key, newest-1, 1)[0].Leader
-		if store == 0 || rd.lost[store] {
+		if store == 0 || rd.leeway.hasLost(store) {
 			continue
 		}
 		l := open[store]
@@ -226,7 +256,7 @@ func (rd *round) scan(ctx context.Context, l *lookup, purpose storewire.Purpose,
 	parts := make([]*storewire.Part, len(l.keys))
 	for began := time.Now(); ; {
 		answer, length, err := rd.ask(ctx, l, request, held)
-		if err == nil && slices.ContainsFunc(answer.Parts, unresolved) && time.Since(began) < tickPatience && wake.Sleep(ctx, tickPatience/15) {
+		if err == nil && slices.ContainsFunc(answer.Parts, unresolved) && time.Since(began) < tickPatience && wake.Sleep(ctx, tickPause) {
 			continue
 		}
 		if rd.bytes.Add(int64(length)); err != nil {

@@ -137,3 +137,17 @@ func TestAQuestionMayLeaveOutJustTheKeysOfADeadStoreAndThoseWithAnOpenWrite(t *t
 		require.Less(t, time.Since(began), 10*time.Second, "the dead store is waited for once")
 	})
 }
+
+func TestAChangeIsNotLeftOutForATickThatIsAboutToCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, true)
+		c.put(0, "first")
+		c.put(0, "second")
+		newest := c.history[len(c.history)-1].Timestamp
+		q, _ := c.askAbout(func(change region.Change) bool { return change.Timestamp == newest })
+		time.AfterFunc(roundPatience/2, func() { c.tick() })
+		var got []region.Change
+		require.NoError(t, newTestReader(t, c).Previous(t.Context(), q, true, collect(&got)))
+		require.Len(t, got, 1)
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/history"
 	"quarry.example/quarry/server/internal/feed/session"
+	"quarry.example/quarry/server/internal/feed/source"
 )
 
 // hungStores answer no question.
@@ -61,5 +62,22 @@ func TestAQuestionThatStandsStillGivesWayButNotToAHolderWithMore(t *testing.T) {
 		require.NoError(t, standing(all[0]))
 		require.ErrorIs(t, standing(all[1]), errQuestionEnded)
 		require.NoError(t, standing(all[2]))
+	})
+}
+
+func TestRetentionWaitsAtOnceForAQuestionAboutStuckKeys(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.sessions.Past = history.New(hungStores{b}, share)
+		const after = logBase / 2
+		question := feedwire.AppendChange(nil, &region.Change{Key: []byte{0}, Timestamp: after + 1, Deleted: true})
+		for cutoff, want := range map[region.Timestamp]region.Timestamp{logBase: logBase, 2 * logBase: after} {
+			b.source.SetView(&source.View{Now: 2 * logBase, Cutoff: cutoff})
+			q, err := b.admit(b.ctx, &quarryv1.SubscribeRequest{After: after, Contents: true, Direct: true, PreviousOf: question}, new(session.Sender), func() {})
+			require.NoError(t, err)
+			_, _, err = q.Read(make([]byte, 0, narrowBytes), time.Now())
+			q.Dismiss()
+			require.NoError(t, err)
+			require.Equal(t, want, b.source.Deliverable(logBase))
+		}
 	})
 }

@@ -170,7 +170,9 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 // awaitStores keeps retention from passing a session that the stores hold up. Every reader of history waits a moment,
 // but a server that is cut off keeps a session no longer than that.
 func (s *session) awaitStores() {
-	if s.overduePage != nil || time.Since(s.waitingSince) > source.LaggingAfter || s.registry.Source.CutOff() {
+	// A question about stuck keys may be one of several in a row, of which none lasts long.
+	stuck := s.query != nil && s.query.Inquiry != nil && s.Available() < s.registry.Source.View().Cutoff
+	if stuck || s.overduePage != nil || time.Since(s.waitingSince) > source.LaggingAfter || s.registry.Source.CutOff() {
 		s.registry.Source.Await(s.floor)
 	}
 }

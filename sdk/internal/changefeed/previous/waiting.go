@@ -2,6 +2,7 @@ package previous
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 
@@ -70,6 +71,16 @@ func (w *Waiting) Full(bytes int) bool {
 // Before returns a timestamp that is before all that waits. It must not be Empty.
 func (w *Waiting) Before() region.Timestamp { return w.oldest - 1 }
 
+// AskOldest returns the question about the oldest change alone. It must not be Empty, and may be asking another.
+func (w *Waiting) AskOldest() Question {
+	c := slices.MinFunc(slices.Concat(w.changes, w.leftOut), func(a, b region.Change) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	return Question(nil).with(&c)
+}
+
+func (q Question) with(c *region.Change) Question {
+	return feedwire.AppendChange(q, &region.Change{Key: c.Key, Timestamp: c.Timestamp, Deleted: true})
+}
+
 // Values yields those that wait.
 func (w *Waiting) Values() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
@@ -109,8 +120,7 @@ func (w *Waiting) Ask(most int) (q Question, asked int) {
 	slices.SortFunc(w.changes, Compare)
 	w.changes = slices.CompactFunc(w.changes, func(a, b region.Change) bool { return Compare(a, b) == 0 })
 	for w.asked = 0; w.asked < min(most, len(w.changes)); w.asked++ {
-		c := &w.changes[w.asked]
-		q = feedwire.AppendChange(q, &region.Change{Key: c.Key, Timestamp: c.Timestamp, Deleted: true})
+		q = q.with(&w.changes[w.asked])
 	}
 	return q, w.asked
 }
