@@ -29,3 +29,25 @@ What is left now is [work](../capture/takeovers.md#traced-again-without-heirs-by
 
 **Wrong guesses.** That lookups took the time: sharing lookups of 4,096 keys among stores, and taking recent leaders from the watch of the map, gained nothing. Then that
 `Stream.claim` did, since it is half of the frontier's profile. Both were read from runs on saturated cores.
+
+## On 32 machines, after JL1 and JV2
+
+These are single void runs, with 2 million regions and 30% of the stores frozen. See [the runs](../measuring/fleet-v9.md).
+
+| Run | Last takeover, s | Lag, s |
+|---|---|---|
+| With a rush of lookups; with the leader cut off | 5.1; 5.2 | 5.2; 5.2 |
+| Keys with a long tail: median 20 bytes past their prefix, p99 400, at most 15,000 | 6.0, 5.3 | 8.8, 8.9 |
+| 6 million regions | 7.8 | 10.2 |
+
+The late servers were not short of cores: one spent 2.6 core-seconds in its lanes. But lookups took 40 to 150 ms, and a client's window is 64 KiB of requests. That is about 950 of those keys for each round trip, and a call with one very long key was a large read, which replicas ration.
+
+**Fix.** A server asks about one of the shortest keys of a range, not its first, keeps each call a small read, and may have 4,096 keys under way.
+
+| 60,000 regions, eight heirs, 100 ms to the replica. Two runs each, in turn, on busy cores | Before, s | After, s |
+|---|---|---|
+| Keys of 48 bytes, and one in 400 of 12,000 | 4.6, 4.4 | 2.2, 2.3 |
+| Keys of 32 bytes | 3.3, 3.4 | 2.2, 1.9 |
+
+`TestLookupsAreAsShortAsTheirRangesAllow` has the rule. **It was not run on a fleet again,** so that this was the fleet's cause is arithmetic. A server still attaches at most 3,000 regions for each round trip, and fewer if neighbours share a long prefix.
+To let a report that has been heard stand for its lookup, and look up only the rest, would lift that.

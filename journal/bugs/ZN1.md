@@ -64,3 +64,9 @@ Those runs hung too, since each part of a takeover's news waited for that machin
 **No case.** On one core with up to 500,000 regions and 600 subscribers, a busy machine slowed the simulated takeovers more than the feeds, so the check passed. TH1's case covers the slow attaching.
 
 **The thaw.** Feeds lagged by 8 s after it in both runs. A simulated store that returns releases its lost regions before it ticks, which took 7 s on the full machine, and regions are moved to it meanwhile. That is probably the simulator's, and was not shown.
+
+## On 32 machines, after JL1, JV1b and JV2
+
+One void run of `zone`, with six feed servers and both takeovers over at 6.0 s. The lag's p99 peaked at 7.3 s after the freeze, and at 6.9 after the kill. So for nearly all subscribers the standstill now ends about a second after the takeover.
+
+The worst lag was still 15.4 s. Long after capture had caught up, up to about 200 subscribers at a time kept losing their connections, to all servers alike. One machine of subscribers had 52% of its time stolen, so this is probably the crowd that keeps itself behind. It was not traced, and nothing was changed for it.

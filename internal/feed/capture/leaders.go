@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// askedParts are being looked up at once, lookupKeys to a call, which the replicas count as a small read.
+	// askedParts are being looked up at once, which is about what a client's window holds. A call has up to lookupKeys.
 	// The bound is not on calls, since in a takeover hundreds of stores each have a few parts.
-	askedParts, lookupKeys = 2048, 128
+	askedParts, lookupKeys = 4096, wire.SmallLookupQueries
 	// pageRegions is how many regions are listed at a time.
 	pageRegions = 1024
 )
@@ -35,13 +35,13 @@ type unmapped struct {
 	query region.Query
 }
 
-// findLeaders tells a scan what the map has for the parts of its answer that are in doubt. It asks about the first key of each, since most
+// findLeaders tells a scan what the map has for the parts of its answer that are in doubt. It asks about a short key of each, since most
 // have one region, and then about the middle of whatever is left. A listing would be a large read, which busy replicas ration.
 func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []storewire.Part) error {
 	var left []unmapped
 	for i := range parts {
 		if part := &parts[i]; scan.Doubts(part) {
-			left = append(left, unmapped{part, part.Keys, FirstKey(part.Keys)})
+			left = append(left, unmapped{part, part.Keys, shortKey(part.Keys)})
 		}
 	}
 	for len(left) > 0 {
@@ -61,11 +61,9 @@ func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []
 func (c *Capture) lookUp(ctx context.Context, asked []unmapped) ([]region.Span, error) {
 	spans := make([]region.Span, len(asked))
 	var calls errgroup.Group
-	for from := 0; from < len(asked); from += lookupKeys {
-		queries := make([]region.Query, min(len(asked)-from, lookupKeys))
-		for i := range queries {
-			queries[i] = asked[from+i].query
-		}
+	for next := 0; next < len(asked); {
+		from, queries := next, smallLookup(asked[next:])
+		next += len(queries)
 		if err := c.askingMap.Acquire(ctx, int64(len(queries))); err != nil {
 			return nil, cmp.Or(calls.Wait(), err)
 		}
@@ -81,6 +79,33 @@ func (c *Capture) lookUp(ctx context.Context, asked []unmapped) ([]region.Span, 
 		})
 	}
 	return spans, calls.Wait()
+}
+
+// smallLookup returns the first queries: as many as the replicas count as a small read, and at least one.
+func smallLookup(asked []unmapped) []region.Query {
+	const mostOverhead = 5
+	queries, length := make([]region.Query, 0, min(len(asked), lookupKeys)), 0
+	for i := range asked {
+		if length += len(asked[i].query.Key) + mostOverhead; i > 0 && !wire.SmallLookup(i+1, length) {
+			break
+		}
+		queries = append(queries, asked[i].query)
+	}
+	return queries
+}
+
+// shortKey asks about one of the shortest of some keys. A client's window is of bytes, so each round trip then answers as many.
+func shortKey(keys region.Range) region.Query {
+	first := FirstKey(keys)
+	for i := keymap.SharedBytes(first.Key, keys.End); i < len(first.Key)-1; i++ {
+		if first.Key[i] == math.MaxUint8 {
+			continue
+		}
+		if key := append(first.Key[:i:i], first.Key[i]+1); keys.EndsAfter(key) {
+			return region.Query{By: region.ByKey, Key: key}
+		}
+	}
+	return first
 }
 
 // pass gives a scan the span that was found, and adds the keys on either side of it to left. It lists a gap with a floor, which

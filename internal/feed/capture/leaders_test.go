@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
@@ -141,4 +143,30 @@ func TestAnAnswerIsKeptWhileTheReplicasHaveNoTimeForItsLookups(t *testing.T) {
 		require.Negative(t, c.refusals.Load())
 		require.Equal(t, before+1, reads.Load())
 	})
+}
+
+func TestLookupsAreAsShortAsTheirRangesAllow(t *testing.T) {
+	long := strings.Repeat("x", region.MaxKeyBytes-10)
+	for _, c := range []struct{ start, end, asked string }{
+		{"", "", ""},
+		{"ab", "", "b"},
+		{"t/1" + long, "t/5" + long, "t/2"},
+		{"t/1" + long, "t/2" + long, "t/2"},
+		{"t/1" + long, "t/2", "t/1y"},
+		{"t/1\xff\xffab", "t/2", "t/1\xff\xffb"},
+		{"t/1", "t/1" + long, "t/1"},
+		{"\xff\xff", "", "\xff\xff"},
+	} {
+		require.Equal(t, c.asked, string(shortKey(region.Range{Start: []byte(c.start), End: []byte(c.end)}).Key))
+	}
+	asked := make([]unmapped, 2*lookupKeys)
+	require.Len(t, smallLookup(asked), lookupKeys)
+	for i := range asked {
+		asked[i].query.Key = make([]byte, 1000)
+	}
+	queries := smallLookup(asked)
+	require.Greater(t, len(queries), 10)
+	require.True(t, wire.SmallLookup(len(queries), len(wire.AppendQueries(nil, queries))))
+	asked[0].query.Key = make([]byte, region.MaxKeyBytes)
+	require.Len(t, smallLookup(asked), 1)
 }
