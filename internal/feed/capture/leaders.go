@@ -101,7 +101,7 @@ func shortKey(keys region.Range) region.Query {
 		if first.Key[i] == math.MaxUint8 {
 			continue
 		}
-		if key := append(first.Key[:i:i], first.Key[i]+1); keys.EndsAfter(key) {
+		if key := slices.Concat(first.Key[:i], []byte{first.Key[i] + 1}); keys.EndsAfter(key) {
 			return region.Query{By: region.ByKey, Key: key}
 		}
 	}
