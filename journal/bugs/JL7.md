@@ -22,6 +22,7 @@ Stores report five times as often while orders are pending, and each answer repe
 
 A store whose answer is over 128 KiB is now told to report at the pace of an idle cluster, so its next order can come up to five times later. Orders are compared with the map without keys.
 Leaving out the orders that a store has been told of would be better, but the store must then say which it has, and those of v0.8.0 do not. The test is `TestLongOrdersAreNotRepeatedAsOftenAsShortOnes`.
+A profile then had most orders' keys in memory twice, since each change of an order copied it whole, and the first copy stayed reachable. Changes now share the keys: `TestTellingAStoreOfAnOrderCopiesNoKeys`.
 
 ## A partial snapshot loaded
 

@@ -83,6 +83,16 @@ func TestListingOrdersCopiesNoKeys(t *testing.T) {
 	require.Empty(t, l.orders.Pending()[63].GetDetail())
 }
 
+func TestTellingAStoreOfAnOrderCopiesNoKeys(t *testing.T) {
+	l := newLog(t)
+	l.orderLongSplits(1)
+	before := l.orders.Pending()[0]
+	require.Len(t, l.ordersFor(1), 1)
+	after := l.orders.Pending()[0]
+	require.True(t, after.GetDelivered() && !before.GetDelivered(), "a snapshot may still have the first")
+	require.Same(t, before.GetSteps()[0], after.GetSteps()[0])
+}
+
 func TestASnapshotThatLacksASectionIsRefused(t *testing.T) {
 	for version := Version6; version <= Newest; version++ {
 		l := newLogAt(t, version)

@@ -63,6 +63,16 @@ func New(version rules.Version, regions *regionmap.Map) *Table {
 // Enter puts a newer version in force.
 func (t *Table) Enter(version rules.Version) { t.version = version }
 
+// copyOf returns an order whose own fields may be set. It shares the regions, steps and reservations, whose keys can be long.
+func copyOf(o *quarryv1.Order) *quarryv1.Order {
+	copied := new(quarryv1.Order)
+	o.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.ProtoReflect().Set(field, value)
+		return true
+	})
+	return copied
+}
+
 // put adds an order, or replaces the one with its ID.
 func (t *Table) put(o *quarryv1.Order) {
 	t.remove(o.GetId())
@@ -233,7 +243,7 @@ func (t *Table) Cancel(_ rules.Step, request *quarryv1.CancelOrderRequest) (*qua
 
 func (t *Table) cancel(o *quarryv1.Order) {
 	if o.GetDelivered() {
-		o = proto.CloneOf(o)
+		o = copyOf(o)
 		o.Cancelled = true
 		t.put(o)
 	} else {
@@ -293,7 +303,7 @@ func (t *Table) Deliver(at rules.Step, store uint64) (orders []*quarryv1.Order, 
 			if o = t.withPresentRoles(o); at.Version >= rules.Version5 && t.heldFor(o) != "" {
 				continue
 			}
-			o = proto.CloneOf(o)
+			o = copyOf(o)
 			o.Delivered = true
 			t.pending.Set(o.GetId(), o)
 		}
@@ -321,11 +331,7 @@ func (t *Table) Page(after uint64, limit int) func() (page []*quarryv1.Order, mo
 	})
 	return func() ([]*quarryv1.Order, bool) {
 		for i, o := range page {
-			page[i] = &quarryv1.Order{}
-			o.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-				page[i].ProtoReflect().Set(field, value)
-				return true
-			})
+			page[i] = copyOf(o)
 			page[i].Detail = waits[i]
 		}
 		return page, more

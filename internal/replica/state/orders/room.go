@@ -3,8 +3,6 @@ package orders
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -32,8 +30,8 @@ func (t *Table) Reserve(_ rules.Step, request *quarryv1.ReserveRoomRequest) (*qu
 	if request.GetBytes() > room {
 		return nil, refusal.Invalid.Because("the region needs %d bytes, and store %d has room for %d beside the copies that are on their way", request.GetBytes(), id, room)
 	}
-	o = proto.CloneOf(o)
-	o.Reservations = slices.DeleteFunc(o.GetReservations(), func(r *quarryv1.Reservation) bool { return r.GetTaker() == id })
+	o = copyOf(o)
+	o.Reservations = slices.DeleteFunc(slices.Clone(o.GetReservations()), func(r *quarryv1.Reservation) bool { return r.GetTaker() == id })
 	o.Reservations = append(o.Reservations, &quarryv1.Reservation{Taker: id, Bytes: request.GetBytes()})
 	t.put(o)
 	return &quarryv1.ReserveRoomResponse{}, nil

@@ -238,7 +238,7 @@ func (t *Table) settle(o *quarryv1.Order) {
 		}
 	}
 	kind := PresentStep(o).GetKind()
-	next := proto.CloneOf(o)
+	next := copyOf(o)
 	next.Region = t.findRegion(o.GetRegion().GetId())
 	if o.GetOther() != nil {
 		next.Other = t.findRegion(o.GetOther().GetId())
@@ -275,7 +275,7 @@ func (t *Table) withPresentRoles(o *quarryv1.Order) *quarryv1.Order {
 	if t.version < rules.Version6 || sameRoles(&t.guardSpan.Region, o.GetRegion()) {
 		return o
 	}
-	o = proto.CloneOf(o)
+	o = copyOf(o)
 	o.Region = t.findRegion(o.GetRegion().GetId())
 	t.put(o)
 	return o
