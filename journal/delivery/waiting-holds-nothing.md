@@ -54,6 +54,6 @@ A server that gathers for another drops the permission, since a long answer that
 
 At 20,000 writes a second (`bench/feeds/previous-values.json`, cut down for four shared cores), in turn, the delivery p99 with previous values was 246, 264 and 231 ms before, and 233, 247 and 236 after. The others' was 25 to 28 ms in all six.
 
-- Long values beyond 32 MiB in all, at the default memory, go through the disk: at most 32 MiB for each of 128 streams. If that fails too, the stream ends and says why.
+- Long values beyond 32 MiB in all, at the default memory, go through the disk: at most 32 MiB for each of 128 streams. If that fails too, the stream breaks off, and the server's log or the gRPC status says why.
 - A hosted stream with many ranges starts with less credit for each, so its first bursts take a few more round trips.
 - A store that has frozen, and not died, delays each question that has new keys of its by about 5 s.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/changefeed/shelf"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
@@ -338,4 +340,22 @@ func TestAQuestionStaysWithADeadStoreWhileOtherChangesAreLeftOut(t *testing.T) {
 		c.stores[0].Put(nil, key)
 		time.Sleep(500 * time.Millisecond)
 	}
+}
+
+func TestALongValueThatFindsNoDiskIsLoggedAndComesOnceThereIsOne(t *testing.T) {
+	t.Parallel()
+	c := startCramped(t)
+	options := client.SubscribeOptions{After: c.Timestamp()}
+	next, aside := c.overHTTP(options), c.feed.DataDir+"-aside"
+	require.NoError(t, os.Rename(c.feed.DataDir, aside))
+	last := c.stores[0].Put(bytes.Repeat([]byte("v"), 6<<20), []byte("k"))
+	inTime(t, "the consumer and the log", []func(){
+		func() { requireAll(t, next, options, c.written(), last) },
+		func() {
+			for log := []byte(nil); !bytes.Contains(log, []byte("its data folder does not keep it")) && wake.Sleep(t.Context(), 10*time.Millisecond); {
+				log, _ = os.ReadFile(c.feed.LogPath)
+			}
+			assert.NoError(t, os.Rename(aside, c.feed.DataDir))
+		},
+	})
 }

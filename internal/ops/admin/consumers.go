@@ -176,6 +176,10 @@ func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.R
 	out := &lineWriter{to: w, control: http.NewResponseController(w)}
 	defer out.keepAlive(feed.Context())()
 	err = guest.Pass(feed.Next, func(batch *client.Batch) error { return c.send(feed, guest.Shelf, batch, out) })
+	// A line with an error is final, and this consumer should try another server.
+	if errors.Is(err, shelf.ErrNotKept) {
+		c.config.Logger.Warn("broke off a consumer's stream: mend the disk of --data, or raise --memory", "subscription", r.PathValue("name"), "error", err)
+	}
 	if cause := screened(r, err); !refusal.Retryable(cause) && ctx.Err() == nil {
 		_ = out.writeLine(map[string]string{"error": cause.Error()})
 	}

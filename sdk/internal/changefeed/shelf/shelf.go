@@ -27,6 +27,9 @@ const (
 	secretBytes, ticketBytes = 16, 24
 )
 
+// ErrNotKept ends a subscription whose long value has found neither memory nor a file.
+var ErrNotKept = refusal.Unavailable.Because("this feed server has no memory for a long value, and its data folder does not keep it")
+
 // Shelf belongs to the goroutine that reads the subscription.
 type Shelf struct {
 	dir    string
@@ -128,7 +131,7 @@ func diskFailure(err error) error {
 	if err == nil {
 		return nil
 	}
-	return refusal.Unavailable.Because("this feed server has no memory for a long value, and its data folder does not keep it: try another server: %v", err)
+	return refusal.Unavailable.Because("%s: %v", refusal.From(ErrNotKept).Cause, err)
 }
 
 // Value is in memory, or in a file.

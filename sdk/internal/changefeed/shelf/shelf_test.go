@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/internal/changefeed/feedwire"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -70,7 +69,7 @@ func TestValuesComeBackWholeAndKeepToTheirMemory(t *testing.T) {
 func TestADiskThatFailsGivesNoWrongValue(t *testing.T) {
 	rng, long := rand.New(rand.NewPCG(1, 2)), region.Change{Key: []byte("k"), Value: bytes.Repeat([]byte("v"), 2*ShortBytes)}
 	_, err := receive(New(t.TempDir()+"/missing", semaphore.NewWeighted(0)), rng, long)
-	require.ErrorIs(t, err, refusal.Unavailable)
+	require.ErrorIs(t, err, ErrNotKept)
 
 	s := New(t.TempDir(), semaphore.NewWeighted(0))
 	defer s.Close()
@@ -79,5 +78,5 @@ func TestADiskThatFailsGivesNoWrongValue(t *testing.T) {
 	_, err = s.Open(got.Value).file.Disk().WriteAt([]byte("x"), ShortBytes)
 	require.NoError(t, err)
 	_, err = contentOf(s.Open(got.Value))
-	require.ErrorIs(t, err, refusal.Unavailable)
+	require.ErrorIs(t, err, ErrNotKept)
 }
