@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -14,10 +15,39 @@ import (
 
 func (t *topic) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	plain := &net.Dialer{Timeout: usualPatience}
-	if t.secure == nil {
-		return plain.DialContext(ctx, network, address)
+	dial := plain.DialContext
+	if t.secure != nil {
+		dial = (&tls.Dialer{NetDialer: plain, Config: t.secure}).DialContext
 	}
-	return (&tls.Dialer{NetDialer: plain, Config: t.secure}).DialContext(ctx, network, address)
+	conn, err := dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &patientConn{Conn: conn}, nil
+}
+
+// patientConn counts the time for an answer from its last bytes, since one record can be too long for any limit on a slow link.
+type patientConn struct {
+	net.Conn
+	mu       sync.Mutex
+	patience time.Duration
+}
+
+func (c *patientConn) SetReadDeadline(deadline time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.patience = time.Until(deadline)
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+func (c *patientConn) Read(into []byte) (int, error) {
+	n, err := c.Conn.Read(into)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && c.patience > 0 {
+		err = c.Conn.SetReadDeadline(time.Now().Add(c.patience))
+	}
+	return n, err
 }
 
 // connection passes only the records that its producer's proof covers. The client has no way to keep it from sending them

@@ -26,6 +26,12 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) error
 	if err != nil {
 		return err
 	}
+	// After a restore it would send again all that readers have had since the backup.
+	if marker < checkpoint && s.After == 0 {
+		if err := s.checkFallenBack(ctx, checkpoint, 0, to.String()); err != nil {
+			return err
+		}
+	}
 	// Readers have had later markers, by the operator's word, and have deleted all else. Without parts that word is all that is needed.
 	if leftOver := alone && marker < s.After && len(s.listed.Parts) > 1; leftOver {
 		marker = to.left().Through

@@ -46,7 +46,7 @@ func (k *kafka) prove(ctx context.Context) error {
 		}
 		k.synced = k.written
 	}
-	if err := k.readOwn(ctx, all, k.synced); err != nil {
+	if err := k.readOwn(ctx, all, k.synced, k.markers); err != nil {
 		return k.noteGutted(err)
 	}
 	if !slices.Equal(k.written, k.synced) {
@@ -60,8 +60,8 @@ func (k *kafka) prove(ctx context.Context) error {
 
 // readOwn takes a missing commit for lost if the producer has written nothing, since the brokers end all of a part's
 // transactions before they admit a new one. Otherwise it leaves that to the next.
-func (k *kafka) readOwn(ctx context.Context, all []kmsg.MetadataResponseTopicPartition, own trail) error {
-	err := k.readBack(ctx, k.producer.client, all, own)
+func (k *kafka) readOwn(ctx context.Context, all []kmsg.MetadataResponseTopicPartition, own ...trail) error {
+	err := k.readBack(ctx, k.producer.client, all, own...)
 	switch {
 	case !errors.Is(err, errUnended):
 	case k.producer.dealing.Load() == nil:

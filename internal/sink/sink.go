@@ -136,6 +136,19 @@ func (s *Sink) awaitFeed(ctx context.Context, saved client.NamedSubscription) er
 	})
 }
 
+// count reads the subscription's contents at a timestamp.
+func (s *Sink) count(ctx context.Context, saved client.NamedSubscription, at region.Timestamp) (keys int64, _ error) {
+	feed, err := s.Client.Subscribe(ctx, client.SubscribeOptions{Ranges: saved.Keys(), After: at, Contents: true})
+	if err != nil {
+		return 0, err
+	}
+	defer feed.Close()
+	for batch := (client.Batch{}); err == nil && batch.Resolved == 0; keys += int64(len(batch.Changes)) {
+		batch, err = feed.Next()
+	}
+	return keys, err
+}
+
 // check waits for the destination and the feed before anything is taken over.
 func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error {
 	var ancestors []uint64
@@ -149,6 +162,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	}
 	source.NeedsFreshReaders = (saved.WithContents || saved.Destination == 0) && s.After == 0
 	source.Destination, source.Spread = saved.Destination, len(together(ofParts(saved), false)[0].trail())
+	source.Count = func(ctx context.Context, at region.Timestamp) (int64, error) { return s.count(ctx, saved, at) }
 	for i, part := range saved.Parts {
 		if source.Checkpoints[i] = part.Checkpoint; i > 0 {
 			source.Cuts = append(source.Cuts, part.Range.Start)
@@ -169,7 +183,11 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	if err := s.awaitFeed(ctx, saved); err != nil {
 		return err
 	}
-	return outlast(ctx, s.Logger, func() error { return s.checkFallenBack(ctx, saved) })
+	if _, is := s.To.(*webhook); !is || s.After != 0 {
+		return nil
+	}
+	ranAt := together(ofParts(saved), false)[0].Through
+	return outlast(ctx, s.Logger, func() error { return s.checkFallenBack(ctx, saved.Checkpoint, ranAt, "the webhook") })
 }
 
 // keepAlive renews the subscription whenever no feed does, as while the destination or the feed servers are down.

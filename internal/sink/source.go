@@ -2,6 +2,7 @@ package sink
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -40,6 +41,8 @@ type Source struct {
 	Destination uint64
 	// Spread, unless 0, is over how many partitions the keys go at that Destination.
 	Spread int
+	// Count returns how many keys it had at a timestamp.
+	Count func(ctx context.Context, at region.Timestamp) (int64, error)
 
 	apart bool
 	// excused is the stamp that the operator has spoken for.

@@ -52,21 +52,19 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 	return wire.CheckUnambiguous(s.After, region.Timestamp(directory.GetAmbiguousAfter()))
 }
 
-// checkFallenBack refuses to go on at a webhook from a backup's checkpoint. Other destinations show how far they go, and who wrote last.
-func (s *Sink) checkFallenBack(ctx context.Context, saved client.NamedSubscription) error {
-	if _, is := s.To.(*webhook); !is || s.After != 0 {
-		return nil
-	}
+// checkFallenBack refuses to go on from a backup's checkpoint at a destination that does not show its last marker, unless a sink has
+// run there since. ranAt is when one last did, if that is known.
+func (s *Sink) checkFallenBack(ctx context.Context, checkpoint, ranAt region.Timestamp, destination string) error {
 	limits, err := s.Client.RetentionLimits(ctx)
-	if err != nil || max(saved.Checkpoint, together(ofParts(saved), false)[0].Through) >= limits.RestoredAt {
+	if err != nil || max(checkpoint, ranAt) >= limits.RestoredAt {
 		return err
 	}
 	// A subscription whose history is gone has its own advice.
-	if whole, _, err := s.Client.WholeAfter(ctx); err != nil || saved.Checkpoint < whole {
+	if whole, _, err := s.Client.WholeAfter(ctx); err != nil || checkpoint < whole {
 		return err
 	}
-	return fmt.Errorf("the checkpoint is a backup's, so the webhook may have had later changes and markers: give --after its last marker, "+
-		"or %d if it has had no later one. If this restore is only a trial, start no sink", saved.Checkpoint)
+	return fmt.Errorf("the checkpoint is a backup's, so %s may have had later changes and markers: give --after its last marker, "+
+		"or %d if it has had no later one. If this restore is only a trial, start no sink", destination, checkpoint)
 }
 
 func (s *Sink) formatName() string {

@@ -25,6 +25,9 @@ RETURNING resolved, {untouched},
 		SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
 		WHERE indrelid = part.oid AND attname = 'key' AND indisvalid AND indpred IS NULL))`
 
+// untotalled is how many rows an older sink has left, or -1 if the table has a total.
+const untotalled = `SELECT CASE WHEN totalled = resolved THEN -1 ELSE (SELECT count(*) FROM {copy}) END FROM {progress} WHERE {owned}`
+
 // addUp reads every row. It finds no row of progress if the run has been replaced. A total that is not for the table's
 // timestamp says nothing: the table is new, or an older sink has written it.
 const addUp = `
@@ -136,6 +139,9 @@ func (t *table) setStage(ctx context.Context) (err error) {
 
 // checkRows refuses a table whose rows are not those that its sinks left.
 func (t *table) checkRows(ctx context.Context) error {
+	if err := t.checkUntotalled(ctx); err != nil {
+		return err
+	}
 	var same bool
 	var bytes int64
 	if err := t.session.ask(ctx, t.fill(addUp), &same, &t.files, &bytes); err != nil {
@@ -145,6 +151,22 @@ func (t *table) checkRows(ctx context.Context) error {
 	}
 	t.audit.read(bytes)
 	return nil
+}
+
+// checkUntotalled compares a table that an older sink has written with the range. It only counts, since an operator may have filled it.
+func (t *table) checkUntotalled(ctx context.Context) error {
+	if t.resolved == 0 || t.filled != 0 || t.resolved < t.source.Checkpoints[0] {
+		return nil
+	}
+	var rows int64
+	if err := t.session.ask(ctx, t.fill(untotalled), &rows); err != nil || rows < 0 {
+		return t.explain(err)
+	}
+	keys, err := t.source.Count(ctx, t.resolved)
+	if err == nil && keys != rows {
+		return t.rowsDiffer()
+	}
+	return err
 }
 
 func (t *table) rowsDiffer() error {

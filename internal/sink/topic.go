@@ -38,6 +38,8 @@ type topic struct {
 	id     [16]byte
 	// marks has each partition's last marker, or 0. They differ in a copy of a topic that was still being made.
 	marks []region.Timestamp
+	// markers stands for the records that marks are from. Every run relies on them, whatever its bookmark has.
+	markers trail
 	// keyed is how many partitions the keys are spread over. It stays when more are added, so that each key stays in one.
 	keyed int
 	// inherited says that some of the markers are those of a subscription that this one continues.
@@ -136,7 +138,7 @@ func mayHideAnEarlierOne(left []traces) bool {
 
 // readMarkers notes each partition's last marker, and refuses any that the source may not follow.
 func (t *topic) readMarkers(left []traces) error {
-	t.marks, t.predecessors = make([]region.Timestamp, len(left)), nil
+	t.marks, t.markers, t.predecessors = make([]region.Timestamp, len(left)), make(trail, len(left)), nil
 	names, isNew := map[string]bool{string(t.subscription): true}, true
 	for i, p := range left {
 		for name := range p.writers {
@@ -146,7 +148,9 @@ func (t *topic) readMarkers(left []traces) error {
 		if last == nil {
 			continue
 		}
-		t.marks[i] = resolvedOf(p.marker)
+		if p.marker != nil {
+			t.marks[i], t.markers[i] = resolvedOf(p.marker), witnessOf(p.marker)
+		}
 		switch written := header(last, sourceHeader); {
 		case t.source.mayFollow(written, t.marks[i]):
 			t.inherited, isNew = t.inherited || written != t.source.String(), false

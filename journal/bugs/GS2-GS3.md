@@ -8,6 +8,6 @@
 
 **Fix.** The note is settled after the comparison, and never below the checkpoint or the bookmark. Against the files it is believed only on the operator's word, and where a reader has deleted all else.
 
-**Cost.** Without `--after`, a leftover marker brings repeats after a restore, as before GT2's fix.
+**Cost.** After a restore, a sink whose folder's last marker is before the checkpoint, and whose note is past it, is refused until it is given `--after`, [as a webhook's is](GR1.md). It would otherwise repeat all since the backup, behind its markers (GR6).
 
-**Test.** `TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint`.
+**Test.** `TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint` and `TestNorDoesAFolderWhoseReaderHasLeftOneOldMarker`.

@@ -12,8 +12,9 @@
 
 **Test.** `TestThirdPartyTableWhoseRowsWereChangedIsRefused`, `TestThirdPartyTableIsTakenAsFilledOnlyWithRowsAndAtItsCheckpoint`, and the emptied cells of `TestThirdPartyATableThroughEveryEvent`.
 
-**What failed.** A table of v0.8.0 has no total, so it is believed as it is found the first time.
-No fix can do better: that release left nothing but a timestamp, and the history that led to it may be gone. The same holds for its folders, buckets and topics, whose last marker a crash leaves behind the checkpoint too.
+**What failed.** A table of v0.8.0 has no total, and was believed as it was found. This page said that no fix could do better. A tester showed that the checkpoint holds the contents at the table's timestamp, so the first start now counts those and the rows: `TestThirdPartyTableWithNoTotalIsComparedWithTheRange`. That costs one reading of the range, and misses changed values, since an operator may have filled the table with other timestamps.
+
+That release's folders, buckets and topics are still believed. A crash leaves their last marker behind the checkpoint just as a loss does, and readers and retention remove what lies between.
 
 ## Rows that change under a running sink
 

@@ -10,6 +10,6 @@
 
 So is a founder's, if the kit's record does not yet have its region's ID: the kit serves a region only after saving that, and grants it again.
 
-**What is left.** If that record was saved in the few milliseconds before the log was made, the folder is byte for byte one that has served writes and lost the log, but for the mark's number. It must be refused, so it can have no case. One start on v0.8.0 mends it.
+**What is left.** If that record was saved in the few milliseconds before the log was made, the folder is byte for byte one that has served writes and lost the log, but for the mark's number. It must be refused, so it can have no case. One start on v0.8.0 mends it, and would give the other folder an empty log, so the operator must know which it is.
 
 **Test.** `TestOnlyALearnersCopyIsGivenUpIfItLacksItsLog` and `TestAFoundersCopyIsGivenUpOnlyIfTheKitNeverKnewItsRegion`.

@@ -4,7 +4,7 @@
 
 **How it shows.** Every store is down, timestamps jump, and a feed starts. The cluster is lost before any store returns, and is restored with all of them from a backup older than the jump. The subscriber comes back with its bare start once the new cluster has passed that, and misses the writes between. One that names its cluster is refused.
 
-**Cause.** As in [RT1](RT1.md), nothing that survives has seen the jump. So take a second history with no jump, in which the new cluster gave the same number to a subscriber that stored it. The backup, the folders, the clock and the request are the same, and that subscriber must go on. Only the number's own form could tell them apart.
+**Cause.** As in [RT1](RT1.md), nothing that survives has seen the jump. So take a second history with no jump, in which the new cluster gave the same number to a subscriber that stored it. The backup, the folders, the clock and the request are the same, and that subscriber must go on. Only the number's own form could tell them apart, or a feed server that has outlived the cluster, which nothing requires.
 
 | Option | Outcome |
 |---|---|

@@ -42,7 +42,8 @@ It also showed that a store whose Reporter belongs to another Client than its `R
 It now needs two heartbeats of each region, the second after every first has been seen. One backlog that clears in a burst can no longer mislead, nor a lateness of less than the heartbeats' period and 2 s.
 That adds one such period to each cordon among stores of v0.8.0. `TestACordonNeedsTwoHeartbeatsOfALeaderThatMayHaveABacklog` shows it.
 
-No number of heartbeats is a proof, since they carry no time: the case in `test/known` sends old ones for as long as it is asked.
+No number of heartbeats is a proof. This page first said that they carry no time, which a tester showed to be wrong: each has `seen`, the last position that its sender had been told, and an honest leader 12 s late gave one from before the cordon.
+**The fix that remains** is for the replicas to keep each store's last `seen`, and give that where it says no position itself. It changes the applying of every report, and was not built. The case in `test/known` has a leader that hides the peer in fresh reports, which that would not cure.
 
 | Option | Why not |
 |---|---|

@@ -10,7 +10,7 @@ Testers, all models, got past them three times ([NS2](../bugs/NS2.md), [NA1 and 
 Kafka loses only a partition's end, and only when its broker restarts or its leader changes.
 
 1. A part's *trail* is the offset and a checksum of its last record in each partition. A topic that has those records, and [their commits](../bugs/GS1.md), has all that the part wrote. It is saved with each checkpoint.
-2. A producer opens its connections, and then reads back what its records are to follow: its own trail, and before a marker every other part's.
+2. A producer opens its connections, and then reads back what its records are to follow: its own trail, [the markers that its sink found](../bugs/GS4.md), and before a marker every other part's.
 3. It sends records only over those connections, and to those leaders. Anything else ends the transaction, and the next producer begins at 2.
 
 Nothing is read back while no connection or leader changes. After one has, the part that marks reads three trails of each other part, since any later one was synced afterwards, and so proved by its own part.

@@ -146,6 +146,7 @@ func (c *checkpointer) save(ctx context.Context, release bool) error {
 	renewal := c.saved.Renewal(c.saved.FencingToken, region.Timestamp(c.consumed.Load()))
 	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release, ExpiredAfter: c.expiredAfter.Load()}
 	renewal.HistoryExpired, renewal.ContentsConsumed = request.GetExpiredAfter() != 0, renewal.Checkpoint != 0 && c.lone
+	renewal.ClusterID = c.client.ClusterID()
 	saved, err := c.client.saveSubscription(ctx, renewal, request)
 	if saved.TTL != 0 && c.ttl.Swap(int64(saved.TTL)) > int64(saved.TTL) {
 		c.shortened.Raise()

@@ -102,6 +102,11 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 		require.Equal(t, want, status.Code(harness.ErrorOf(previous.Recv())))
 	}
 
+	// Saving a position does not make it this cluster's.
+	resumed, err := c.Client.ResumeSubscription(t.Context(), "out")
+	require.NoError(t, err)
+	require.ErrorContains(t, harness.ErrorOf(c.Client.RenewSubscription(t.Context(), resumed.Renewal(resumed.FencingToken, after))), refused)
+
 	own := fmt.Sprint("--cluster=", c.Client.ClusterID())
 	require.Contains(t, c.Quarry(append(watch, own)...), "later")
 	c.Quarry(append(create, own)...)

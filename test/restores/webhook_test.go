@@ -3,6 +3,9 @@ package restores
 import (
 	"fmt"
 	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,12 +16,20 @@ import (
 )
 
 // The receiver has had more than the backup knows, and in a trial it still has its live sink.
-func TestAWebhookGetsNothingFromABackupsCheckpointUnasked(t *testing.T) {
+func TestAWebhookGetsNothingFromABackupsCheckpointUnasked(t *testing.T) { restoreASink(t, false) }
+
+func TestNorDoesAFolderWhoseReaderHasLeftOneOldMarker(t *testing.T) { restoreASink(t, true) }
+
+func restoreASink(t *testing.T, inFolder bool) {
 	t.Parallel()
 	old, oldFeed, oldStore := harness.StartFed(t, "", 1, harness.Inheriting)
 	old.Quarry("subscription", "create", "out")
 	to := harness.ToWebhook(t, func([]byte) int { return http.StatusOK })
+	if inFolder {
+		to = harness.ToFolder(t)
+	}
 	running := old.StartSink(to)
+	to.AwaitMarkers(t, oldStore.Timestamp())
 	to.AwaitMarkers(t, oldStore.Put(nil, []byte("a")))
 	backup := backup(old)
 	to.AwaitMarkers(t, oldStore.Put(nil, []byte("b")))
@@ -32,14 +43,23 @@ func TestAWebhookGetsNothingFromABackupsCheckpointUnasked(t *testing.T) {
 	c.Quarry("survey", "--stores=1", "--keep-feeds")
 	store.Lead(storefeed.Handover{}, 2)
 	require.NoError(t, harness.ErrorOf(c.StartFeed()))
+	var last region.Timestamp
+	for _, arrival := range to.Read()[0] {
+		last = max(last, arrival.Resolved)
+	}
+	if inFolder {
+		dir, err := url.Parse(to.Flags[1])
+		require.NoError(t, err)
+		files, err := filepath.Glob(filepath.Join(dir.Path, "[0-9]*"))
+		require.NoError(t, err)
+		for _, name := range files[1:] {
+			require.NoError(t, os.Remove(name))
+		}
+	}
 	_, await := c.SinkLog(to.Flags...)
 	await("give --after its last marker")
 
-	var last region.Timestamp
 	before := to.Read()[0]
-	for _, arrival := range before {
-		last = max(last, arrival.Resolved)
-	}
 	running = c.StartSink(to, fmt.Sprint("--after=", last))
 	to.AwaitMarkers(t, store.Put(nil, []byte("c")))
 	require.NoError(t, running.Process.Kill())

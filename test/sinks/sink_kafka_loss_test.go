@@ -46,11 +46,16 @@ func (b *lossyBroker) start(address string) {
 
 func (b *lossyBroker) url() string { return "kafka://" + b.address + "/changes" }
 
-func (b *lossyBroker) open() sink.Destination {
+func (b *lossyBroker) check() sink.Destination {
 	to, _, err := sink.Config{URL: b.url(), Subscription: "out", MaxBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}.Destination()
 	require.NoError(b.t, err)
 	b.t.Cleanup(to.Close)
 	require.NoError(b.t, to.Check(b.t.Context(), sink.Source{ID: 1}))
+	return to
+}
+
+func (b *lossyBroker) open() sink.Destination {
+	to := b.check()
 	require.NoError(b.t, to.Open(b.t.Context(), 1, func() error { return nil }))
 	return to
 }
@@ -140,6 +145,26 @@ func TestNotEvenAnAbortedRecordFollowsWhatKafkaHasLost(t *testing.T) {
 				require.NoError(t, err)
 				require.Len(t, b.headers(), 3)
 			}
+		}
+	})
+}
+
+// The sink continues the topic, and has no trail of its own yet.
+func TestALossBetweenASinksFirstLookAndItsFirstRunIsFound(t *testing.T) {
+	t.Parallel()
+	eachLoss(t, func(t *testing.T, loses bool, added int) {
+		b := startLossyBroker(t, 1)
+		earlier := b.open()
+		restart := b.keep()
+		require.NoError(t, earlier.Write(t.Context(), []region.Change{{Key: []byte("k"), Timestamp: 1}}))
+		require.NoError(t, earlier.Mark(t.Context(), 2))
+		earlier.Close()
+		next := b.check()
+		restart(loses, added)
+		if err := next.Open(t.Context(), 2, func() error { return nil }); loses {
+			require.ErrorContains(t, err, "has lost changes")
+		} else {
+			require.NoError(t, err)
 		}
 	})
 }

@@ -70,7 +70,19 @@ func (t *Table) checkOrigin(request *quarryv1.SaveSubscriptionRequest, old *quar
 	case checkpoint > t.RestoredAt && t.leases[old.GetName()].flags&leaseInherited != 0 && !t.isShared(old) && t.consumes(request, old) && t.AmbiguousAfter() != 0:
 		return refusal.Expired.Because("the token of this save is from before a restore, so its timestamp %d is the lost cluster's: "+
 			"create the subscription %q again with the contents", checkpoint, old.GetName())
+	case old != nil && request.GetClusterId() == 0 && t.consumes(request, old) && t.hasHadNoFeed(request, old):
+		return wire.CheckUnambiguous(checkpoint, t.AmbiguousAfter())
 	default:
 		return nil
 	}
+}
+
+// hasHadNoFeed says that a restore has expired the checkpoint which a save would move. Its subscriber has then brought the new one along.
+func (t *Table) hasHadNoFeed(request *quarryv1.SaveSubscriptionRequest, old *quarryv1.Subscription) bool {
+	if t.AmbiguousAfter() == 0 {
+		return false
+	}
+	place, _ := t.placeOf(request, old)
+	checkpoint := region.Timestamp(place)
+	return checkpoint < t.RestoredAt && (checkpoint < t.Retention || uint64(checkpoint) < t.DescribeRetention(t.Inherited).GetDoubtfulUntil())
 }
