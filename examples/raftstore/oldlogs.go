@@ -21,22 +21,30 @@ type saveCount struct {
 	read func(value []byte) uint64
 }
 
-// checkOldLogs fails unless the logs have every save between the last that was flushed and the last of all.
+// checkOldLogs fails unless the logs have every save between the last that was flushed and the last of all, and no
+// gap in Pebble's own numbers that a flush cannot explain.
 func (d *database) checkOldLogs(saves saveCount) error {
 	flushed, err := pebble.Open(d.dir, &pebble.Options{FS: withoutLogs{vfs.Default}, Logger: quietLogger{pebble.DefaultLogger}, ReadOnly: true})
 	if err != nil {
 		return err
 	}
+	unassigned := nextNumber(flushed)
 	from, errFrom := saves.in(flushed)
 	to, errTo := saves.in(d.db)
 	logs, err := wal.Scan(wal.Dir{FS: vfs.Default, Dirname: d.dir})
 	if err := errors.Join(errFrom, errTo, err, flushed.Close()); err != nil {
 		return err
 	}
-	found := map[uint64]bool{}
+	found, next, unflushed := map[uint64]bool{}, pebble.SeqNum(0), false
 	for _, log := range logs {
-		for _, count := range saves.logged(log) {
-			found[count] = true
+		for _, b := range saves.logged(log) {
+			if b.SeqNum != next && (unflushed || b.SeqNum > unassigned) {
+				return d.lacks("*.log")
+			}
+			next = b.SeqNum + pebble.SeqNum(b.Count)
+			for _, count := range b.saves {
+				found[count], unflushed = true, unflushed || count > from
+			}
 		}
 	}
 	for count := from + 1; count <= to; count++ {
@@ -45,6 +53,12 @@ func (d *database) checkOldLogs(saves saveCount) error {
 		}
 	}
 	return nil
+}
+
+// nextNumber is what a database would give its next write. All that it has flushed is lower.
+func nextNumber(db *pebble.DB) pebble.SeqNum {
+	defer db.NewSnapshot().Close()
+	return db.Metrics().Snapshots.EarliestSeqNum
 }
 
 func (s saveCount) in(db *pebble.DB) (uint64, error) {
@@ -58,24 +72,32 @@ func (s saveCount) in(db *pebble.DB) (uint64, error) {
 	return s.read(value), nil
 }
 
+type loggedBatch struct {
+	batchrepr.Header
+	saves []uint64
+}
+
 // logged reads as far as it can, since a log ends in what a crash or an earlier use of its file has left.
-func (s saveCount) logged(log wal.LogicalLog) (counts []uint64) {
+func (s saveCount) logged(log wal.LogicalLog) (batches []loggedBatch) {
 	records := log.OpenForRead()
 	defer records.Close()
 	for {
 		record, _, err := records.NextRecord()
 		if err != nil {
-			return counts
+			return batches
 		}
-		batch, _ := io.ReadAll(record) // It is in memory.
-		for writes := batchrepr.Read(batch); ; {
+		encoded, _ := io.ReadAll(record) // It is in memory, and has its header.
+		var b loggedBatch
+		b.Header, _ = batchrepr.ReadHeader(encoded)
+		for writes := batchrepr.Read(encoded); ; {
 			kind, key, value, more, _ := writes.Next()
 			if !more {
 				break
 			} else if kind == pebble.InternalKeyKindSet && bytes.Equal(key, s.key) {
-				counts = append(counts, s.read(value))
+				b.saves = append(b.saves, s.read(value))
 			}
 		}
+		batches = append(batches, b)
 	}
 }
 
