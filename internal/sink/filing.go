@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"fmt"
 
 	"quarry.example/quarry/region"
 )
@@ -19,18 +20,20 @@ type filing interface {
 // lack the files before its note. The note is lowered, or a later run would believe it once readers had deleted the files.
 func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) error {
 	to, is := s.to.(filing)
-	if !is || to.left().Through <= checkpoint {
+	if !is {
 		return nil
+	}
+	fallen, err := s.hasFallenBack(ctx, checkpoint)
+	if err != nil || !fallen && to.left().Through <= checkpoint {
+		return err
 	}
 	marker, alone, err := to.lastFiled(ctx)
 	if err != nil {
 		return err
 	}
-	// After a restore it would send again all that readers have had since the backup.
-	if marker < checkpoint && s.After == 0 {
-		if err := s.checkFallenBack(ctx, checkpoint, 0, to.String()); err != nil {
-			return err
-		}
+	if fallen && marker != 0 && marker < checkpoint {
+		return fmt.Errorf("the checkpoint is a backup's, and the last marker in %s is from before it. If readers have deleted later ones, give --after its last marker that they had. "+
+			"Otherwise it is a copy that lacks changes: %s", to, fillGap(marker))
 	}
 	// Readers have had later markers, by the operator's word, and have deleted all else. Without parts that word is all that is needed.
 	if leftOver := alone && marker < s.After && len(s.listed.Parts) > 1; leftOver {

@@ -83,7 +83,7 @@ func (k *kafka) Check(ctx context.Context, source Source) error {
 func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error) error {
 	k.owns, k.patience, k.written = owns, usualPatience, k.synced
 	if k.gutted {
-		k.written = nil // The bookmark now refuses the topic, and says what to do.
+		k.written, k.markers = nil, nil // The bookmark now refuses the topic, and says what to do.
 	}
 	k.portion = portion{bytes: min(firstPortion, k.maxBytes), most: k.maxBytes, budget: usualPatience / 2}
 	return retry(ctx, k.logger, "Kafka", func() error { return k.connect(ctx) })

@@ -183,11 +183,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	if err := s.awaitFeed(ctx, saved); err != nil {
 		return err
 	}
-	if _, is := s.To.(*webhook); !is || s.After != 0 {
-		return nil
-	}
-	ranAt := together(ofParts(saved), false)[0].Through
-	return outlast(ctx, s.Logger, func() error { return s.checkFallenBack(ctx, saved.Checkpoint, ranAt, "the webhook") })
+	return outlast(ctx, s.Logger, func() error { return s.checkWebhook(ctx, saved) })
 }
 
 // keepAlive renews the subscription whenever no feed does, as while the destination or the feed servers are down.

@@ -52,19 +52,31 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 	return wire.CheckUnambiguous(s.After, region.Timestamp(directory.GetAmbiguousAfter()))
 }
 
-// checkFallenBack refuses to go on from a backup's checkpoint at a destination that does not show its last marker, unless a sink has
-// run there since. ranAt is when one last did, if that is known.
-func (s *Sink) checkFallenBack(ctx context.Context, checkpoint, ranAt region.Timestamp, destination string) error {
+// hasFallenBack says whether a checkpoint is a backup's, and the operator has said nothing of where to go on.
+// One whose history is gone does not count, since it has its own advice.
+func (s *Sink) hasFallenBack(ctx context.Context, checkpoint region.Timestamp) (bool, error) {
+	if s.After != 0 {
+		return false, nil
+	}
 	limits, err := s.Client.RetentionLimits(ctx)
-	if err != nil || max(checkpoint, ranAt) >= limits.RestoredAt {
+	if err != nil || checkpoint >= limits.RestoredAt {
+		return false, err
+	}
+	whole, _, err := s.Client.WholeAfter(ctx)
+	return err == nil && checkpoint >= whole, err
+}
+
+// checkWebhook refuses to go on from a backup's checkpoint, unless a sink has run since. Other destinations show their last marker.
+func (s *Sink) checkWebhook(ctx context.Context, saved client.NamedSubscription) error {
+	if _, is := s.To.(*webhook); !is {
+		return nil
+	}
+	ranAt := together(ofParts(saved), false)[0].Through
+	if fallen, err := s.hasFallenBack(ctx, max(saved.Checkpoint, ranAt)); !fallen {
 		return err
 	}
-	// A subscription whose history is gone has its own advice.
-	if whole, _, err := s.Client.WholeAfter(ctx); err != nil || checkpoint < whole {
-		return err
-	}
-	return fmt.Errorf("the checkpoint is a backup's, so %s may have had later changes and markers: give --after its last marker, "+
-		"or %d if it has had no later one. If this restore is only a trial, start no sink", destination, checkpoint)
+	return fmt.Errorf("the checkpoint is a backup's, so the webhook may have had later changes and markers: give --after its last marker, "+
+		"or %d if it has had no later one. If this restore is only a trial, start no sink", saved.Checkpoint)
 }
 
 func (s *Sink) formatName() string {

@@ -8,6 +8,6 @@
 
 **Fix.** The note is settled after the comparison, and never below the checkpoint or the bookmark. Against the files it is believed only on the operator's word, and where a reader has deleted all else.
 
-**Cost.** After a restore, a sink whose folder's last marker is before the checkpoint, and whose note is past it, is refused until it is given `--after`, [as a webhook's is](GR1.md). It would otherwise repeat all since the backup, behind its markers (GR6).
+**Cost.** After a restore, a sink whose folder's last marker is before the checkpoint is refused until it is given `--after`, [as a webhook's is](GR1.md). It would otherwise repeat all since the backup, behind its markers (GR6), or pass what a copy lacks between that marker and the checkpoint (GS7). The refusal has the steps for both, since only the operator knows which it is.
 
 **Test.** `TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint` and `TestNorDoesAFolderWhoseReaderHasLeftOneOldMarker`.

@@ -58,6 +58,9 @@ func restoreASink(t *testing.T, inFolder bool) {
 	}
 	_, await := c.SinkLog(to.Flags...)
 	await("give --after its last marker")
+	if inFolder {
+		await("a copy that lacks changes: create a spare subscription")
+	}
 
 	before := to.Read()[0]
 	running = c.StartSink(to, fmt.Sprint("--after=", last))

@@ -163,6 +163,7 @@ func TestALossBetweenASinksFirstLookAndItsFirstRunIsFound(t *testing.T) {
 		restart(loses, added)
 		if err := next.Open(t.Context(), 2, func() error { return nil }); loses {
 			require.ErrorContains(t, err, "has lost changes")
+			require.NoError(t, next.Open(t.Context(), 3, func() error { return nil }), "the next run must get as far as its refusal")
 		} else {
 			require.NoError(t, err)
 		}
