@@ -23,7 +23,7 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) error
 	if !is {
 		return nil
 	}
-	fallen, err := s.hasFallenBack(ctx, checkpoint)
+	fallen, err := s.hasFallenBack(ctx, checkpoint, s.held)
 	if err != nil || !fallen && to.left().Through <= checkpoint {
 		return err
 	}
@@ -34,6 +34,9 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) error
 	if fallen && marker != 0 && marker < checkpoint {
 		return fmt.Errorf("the checkpoint is a backup's, and the last marker in %s is from before it. If readers have deleted later ones, give --after its last marker that they had. "+
 			"Otherwise it is a copy that lacks changes: %s", to, fillGap(marker))
+	}
+	if to.left().Through <= checkpoint {
+		return nil
 	}
 	// Readers have had later markers, by the operator's word, and have deleted all else. Without parts that word is all that is needed.
 	if leftOver := alone && marker < s.After && len(s.listed.Parts) > 1; leftOver {

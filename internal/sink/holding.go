@@ -17,8 +17,9 @@ import (
 // that much, and any doubt ends the run. So no marker is written after a gap.
 type holding struct {
 	// Through is its last marker, or a later timestamp up to which it has noted that it has every change.
-	// A webhook's is when a run last began there, which shows whether one has since a restore.
 	Through region.Timestamp
+	// Began is when a run last did there, which shows whether one has since a restore.
+	Began region.Timestamp
 	// Trails are those of the parts that share a topic, by index.
 	Trails []trail
 	// Gutted says that a topic has been seen to lack one. A bookmark keeps that, since compaction may remove what showed it.
@@ -40,13 +41,13 @@ type readable interface {
 
 // bookmarkHead is followed by the part's trail, if it has one.
 type bookmarkHead struct {
-	Through region.Timestamp
-	Gutted  bool
+	Through, Began region.Timestamp
+	Gutted         bool
 }
 
 // bookmark is for the holding of one part.
 func (h holding) bookmark() []byte {
-	encoded, _ := binary.Append(nil, binary.BigEndian, bookmarkHead{h.Through, h.Gutted}) // It has only numbers.
+	encoded, _ := binary.Append(nil, binary.BigEndian, bookmarkHead{h.Through, h.Began, h.Gutted}) // It has only numbers.
 	encoded, _ = binary.Append(encoded, binary.BigEndian, h.trail())
 	return encoded
 }
@@ -56,7 +57,7 @@ func holdingOf(bookmark []byte) holding {
 	length, _ := binary.Decode(bookmark, binary.BigEndian, &head) // Without one, nothing is known.
 	own := make(trail, len(bookmark[length:])/binary.Size(witness{}))
 	_, _ = binary.Decode(bookmark[length:], binary.BigEndian, own)
-	return holding{Through: head.Through, Gutted: head.Gutted, Trails: []trail{own}}
+	return holding{Through: head.Through, Began: head.Began, Gutted: head.Gutted, Trails: []trail{own}}
 }
 
 // trail returns the first that is not empty, or nil.
@@ -73,7 +74,7 @@ func (h holding) lacks(wanted holding) bool {
 
 // join has h's trails first.
 func (h holding) join(other holding) holding {
-	return holding{max(h.Through, other.Through), slices.Concat(h.Trails, other.Trails), h.Gutted || other.Gutted}
+	return holding{max(h.Through, other.Through), max(h.Began, other.Began), slices.Concat(h.Trails, other.Trails), h.Gutted || other.Gutted}
 }
 
 // or is what one part's destination has held, by two accounts of which h is the later.

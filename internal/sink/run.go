@@ -98,10 +98,7 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	if err := s.timed(func() error { return s.checkContinues(ctx, saved.Checkpoint) }); err != nil {
 		return err
 	}
-	s.marked = max(s.marked, s.to.Marked())
-	if _, is := s.to.(*webhook); is {
-		s.held.Through = run
-	}
+	s.marked, s.held.Began = max(s.marked, s.to.Marked()), run
 	return s.saveHolding(ctx, saved)
 }
 

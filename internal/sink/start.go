@@ -52,27 +52,26 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 	return wire.CheckUnambiguous(s.After, region.Timestamp(directory.GetAmbiguousAfter()))
 }
 
-// hasFallenBack says whether a checkpoint is a backup's, and the operator has said nothing of where to go on.
+// hasFallenBack says whether a checkpoint is a backup's, no run has begun since, and the operator has said nothing of where to go on.
 // One whose history is gone does not count, since it has its own advice.
-func (s *Sink) hasFallenBack(ctx context.Context, checkpoint region.Timestamp) (bool, error) {
+func (s *Sink) hasFallenBack(ctx context.Context, checkpoint region.Timestamp, held holding) (bool, error) {
 	if s.After != 0 {
 		return false, nil
 	}
 	limits, err := s.Client.RetentionLimits(ctx)
-	if err != nil || checkpoint >= limits.RestoredAt {
+	if err != nil || max(checkpoint, held.Began) >= limits.RestoredAt {
 		return false, err
 	}
 	whole, _, err := s.Client.WholeAfter(ctx)
 	return err == nil && checkpoint >= whole, err
 }
 
-// checkWebhook refuses to go on from a backup's checkpoint, unless a sink has run since. Other destinations show their last marker.
+// checkWebhook refuses to go on from a backup's checkpoint. Other destinations show their last marker.
 func (s *Sink) checkWebhook(ctx context.Context, saved client.NamedSubscription) error {
 	if _, is := s.To.(*webhook); !is {
 		return nil
 	}
-	ranAt := together(ofParts(saved), false)[0].Through
-	if fallen, err := s.hasFallenBack(ctx, max(saved.Checkpoint, ranAt)); !fallen {
+	if fallen, err := s.hasFallenBack(ctx, saved.Checkpoint, together(ofParts(saved), false)[0]); !fallen {
 		return err
 	}
 	return fmt.Errorf("the checkpoint is a backup's, so the webhook may have had later changes and markers: give --after its last marker, "+
