@@ -46,7 +46,7 @@ Holding ticks that are some 10 s past the watch's last word would bound it, and 
 
 ## The bound
 
-A feed server passes over ticks, and applies no answers, unless it has heard every report that was saved more than 10 s ago. So it passes no write that begins more than 10 s after its leader's report was acknowledged.
+A feed server passes over ticks, applies no answers, and reads nothing from a store past its last believed tick, unless it has heard every report that was saved more than 10 s ago. So it passes no write that begins more than 10 s after its leader's report was acknowledged.
 
 | Tried on paper | Verdict |
 |---|---|

@@ -15,6 +15,7 @@ func TestAnHeirsWritesAreDeliveredOnceAServerThatLackedTheMapHearsIt(t *testing.
 		s.adopt(lost, s.c)
 		written := s.write(leftKey, s.a, s.b)
 		require.Less(t, s.whole.Resolved(), written)
+		require.True(t, s.feed.frontier.Owners(lost.keys(), written, 1)[0].IsGap(), "nothing is read from the old store either")
 
 		lacksMap, s.stubborn = false, false
 		s.announce(lost)

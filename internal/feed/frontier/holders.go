@@ -115,15 +115,17 @@ func (z *zone) causeOf(s *source, key []byte) Cause {
 
 // Owners returns the first stretches of keys, up to limit, each with the store that it is attached to as its Leader.
 // Keys that are in transit, have had no store or are not captured are gaps, and the first kind have a Term. Stores
-// do not know their regions' IDs, so the others all have ID 1. Disputed keys are a gap until they have come through a timestamp.
+// do not know their regions' IDs, so the others all have ID 1. Disputed keys are a gap until they have come through a timestamp,
+// and so are all while the frontier LacksMap.
 func (f *Frontier) Owners(keys region.Range, through region.Timestamp, limit int) (spans []region.Span) {
+	lacksMap := f.LacksMap()
 	for z, keys := range f.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
 			s := f.sources.at(p.source)
 			owner := region.Region{ID: min(s.store, 1), Range: part, Leader: s.store}
 			if s.cause() == InTransit || s.cause() == Replaced && s.tick.get() < through {
 				owner = region.Region{Range: part, Term: 1}
-			} else if s.cause() == Disputed && s.tick.get() < through {
+			} else if (s.cause() == Disputed || lacksMap) && s.tick.get() < through {
 				owner = region.Region{Range: part}
 			}
 			switch n := len(spans); {
