@@ -18,4 +18,4 @@
 
 **Cost.** The leader dials each missing feed server every 2 s until it is dismissed. While the replicas are down, each client dials a guide two to four times a minute. Every client hears when the first four feed servers change.
 
-**Left.** A client whose endpoints, replicas and guides have all gone knows no address that answers, and nobody knows its own. No fix is possible there: give endpoints as names, which are looked up again.
+**Left.** A client whose endpoints, replicas and guides have all gone knows no address that answers, and nobody knows its own. No fix is possible there: give endpoints as names, which are looked up again. A gateway asks only feed servers. `go run ./test/known SM9` shows a client with no guide.

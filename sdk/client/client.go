@@ -76,7 +76,7 @@ type Config struct {
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// Timeout is how long a call retries before it returns its last error. The default is 10 s.
-	// Reporters and watches retry until they are stopped.
+	// Reporters and watches retry until they are stopped. A scan's page or a large lookup that is arriving is waited for: bound that with the context.
 	Timeout time.Duration
 }
 
