@@ -20,6 +20,10 @@ Their batches have no such keys, so node and raftstore still served from one tha
 
 Pebble's own sequence numbers were read up first, and rejected: after each start its manifest names a first log that never existed, and the last number there can be a later compaction's. Either would have refused sound folders.
 
-**Cost.** One more reading of the logs, at the first start after the upgrade. A log of such a folder that has no save is not missed: in node it has only discards, and in raftstore only entries that were applied long after they were appended.
+**Cost.** One more reading of the logs, at the first start after the upgrade.
+
+A tester then showed that a log with no save is no rarity: the batch that applies a value of 7 MiB gets one to itself. So Pebble's numbers are now checked too, where no flush can explain a gap. Forty folders of stores of v0.8.0 that had been killed under long writes all opened.
+
+**Still open** if the missing log is the first that is needed, has no save, and was complete before the flush of the one before it ended. Only the manifest names it, and would have to be parsed. The tester's case showed that in one run of two, and `go run ./test/known JW4` does each time.
 
 **Test.** `TestAFolderOfTheLastReleaseThatLacksALogIsRefused`, of both.

@@ -115,14 +115,15 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 
 func TestATimestampThatTheRestoredClusterHasJustGivenNeedsNoID(t *testing.T) {
 	t.Parallel()
-	old, oldFeed, oldStore := harness.StartFed(t, "", 1)
-	old.Registered(client.Store{ID: 2, Address: "127.0.0.1:1"})
+	old, oldFeed, oldStore := harness.StartFed(t, "", 1, harness.Inheriting)
+	old.Registered(client.Store{ID: 2, Address: "127.0.0.1:1", InheritsExpiry: true})
+	old.Quarry("subscription", "create", "expired")
 	backup := backup(old)
 	oldStore.Stop()
 	oldFeed.Kill()
 	old.Replicas[0].Kill()
 	c := harness.Restored(t, backup)
-	store := c.StartNode(1)
+	store := c.StartNode(1, harness.Inheriting)
 	c.Quarry("survey", "--stores=1", "--yes")
 	store.Lead(storefeed.Handover{}, 2)
 	server, err := c.StartFeed()
@@ -168,6 +169,9 @@ func TestATimestampThatTheRestoredClusterHasJustGivenNeedsNoID(t *testing.T) {
 		return err == nil && overGRPC(resumed.Checkpoint) == codes.OK
 	}, harness.Patience, 10*time.Millisecond)
 	require.Equal(t, codes.InvalidArgument, overGRPC(resolved+1))
+	expired, err := own.ResumeSubscription(t.Context(), "expired")
+	require.NoError(t, err)
+	require.ErrorIs(t, harness.ErrorOf(own.RenewSubscription(t.Context(), expired.Renewal(expired.FencingToken, store.Timestamp()))), client.ErrExpired)
 }
 
 func TestAStoreThatIsGivenUpAfterAWholeRestoreRefusesNoTimestamp(t *testing.T) {

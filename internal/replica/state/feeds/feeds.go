@@ -54,8 +54,8 @@ type Table struct {
 	missing map[string]*quarryv1.FeedServer
 	// Closed says whether the cluster has yet to open after a restore. It is set from version 6 on.
 	Closed func() bool
-	// Inherited is set with it, and is as in DescribeRetention.
-	Inherited func() bool
+	// DoubtfulUntil is set with it. It returns the timestamp before which a restore has expired feeds, or 0.
+	DoubtfulUntil func() region.Timestamp
 	// mayRepeat says that a lost cluster may have handed out timestamps past RestoredAt. It lasts through later restores, when
 	// repeatsAfter keeps that RestoredAt.
 	mayRepeat    bool

@@ -84,5 +84,5 @@ func (t *Table) hasHadNoFeed(request *quarryv1.SaveSubscriptionRequest, old *qua
 	}
 	place, _ := t.placeOf(request, old)
 	checkpoint := region.Timestamp(place)
-	return checkpoint < t.RestoredAt && (checkpoint < t.Retention || uint64(checkpoint) < t.DescribeRetention(t.Inherited).GetDoubtfulUntil())
+	return checkpoint < t.RestoredAt && (checkpoint < t.Retention || checkpoint < t.DoubtfulUntil())
 }

@@ -341,6 +341,11 @@ func (t *Table) Closure() *quarryv1.Closure {
 	}
 }
 
+// DoubtfulUntil is FeedsExpiredUntil, or later if stores may have discarded history without a trace.
+func (t *Table) DoubtfulUntil() region.Timestamp {
+	return max(t.FeedsExpiredUntil(), region.Timestamp(t.feeds.DescribeRetention(t.InheritExpiry).GetDoubtfulUntil()))
+}
+
 // FeedsExpiredUntil returns a timestamp from before which no feed may go on, since stores may have lost writes that
 // its subscriber has seen.
 func (t *Table) FeedsExpiredUntil() region.Timestamp {

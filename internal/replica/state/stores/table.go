@@ -109,7 +109,7 @@ type store struct {
 // New returns an empty table.
 func New(c *counters.Table, f *feeds.Table, o *orders.Table) *Table {
 	t := &Table{byID: map[uint64]*store{}, processes: newProcesses(), counters: c, feeds: f, orders: o}
-	f.Closed, f.Inherited = t.Closed, t.InheritExpiry
+	f.Closed, f.DoubtfulUntil = t.Closed, t.DoubtfulUntil
 	return t
 }
 

@@ -1,0 +1,53 @@
+//go:build known
+
+package cases
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/test/harness"
+)
+
+func TestJU1_AFolderOfTheLastReleaseThatWentBackIsRefused(t *testing.T) { putAFolderBack(t, true) }
+func TestJU1_Control(t *testing.T)                                      { putAFolderBack(t, false) }
+
+// A sink of v0.8.0 saves no bookmark, for which an empty one stands.
+func putAFolderBack(t *testing.T, ofLastRelease bool) {
+	c, _, store := harness.StartFed(t, "", 1)
+	c.Quarry("subscription", "create", "out")
+	dir, copied := filepath.Join(t.TempDir(), "changes"), filepath.Join(t.TempDir(), "copy")
+	send := func() {
+		running, _ := c.SinkLog("--to", dir)
+		written := store.Put(nil, []byte("k"))
+		require.Eventually(t, func() bool { return c.Checkpoint() >= written }, harness.Patience, 10*time.Millisecond)
+		require.NoError(t, running.Process.Kill())
+		_ = running.Wait()
+	}
+	send()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	send()
+	if ofLastRelease {
+		resumed, err := c.Client.ResumeSubscription(t.Context(), "out")
+		require.NoError(t, err)
+		save := resumed.Renewal(resumed.FencingToken, resumed.Checkpoint)
+		save.Bookmark = []byte{0}
+		require.NoError(t, harness.ErrorOf(c.Client.RenewSubscription(t.Context(), save)))
+	}
+	running, _ := c.SinkLog("--to", copied)
+	written, ended := store.Put(nil, []byte("k")), make(chan struct{})
+	go func() { _ = running.Wait(); close(ended) }()
+	require.Eventually(t, func() bool {
+		select {
+		case <-ended:
+			return true
+		default:
+			return c.Checkpoint() >= written
+		}
+	}, harness.Patience, 10*time.Millisecond)
+	require.Less(t, c.Checkpoint(), written, "markers have passed the change that the copy lacks")
+}
