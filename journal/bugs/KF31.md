@@ -21,3 +21,7 @@ A surge [no longer moves the shards](../delivery/feed-overload.md#no-shard-moves
 **Measured again** at the end of this release. With the feed servers on two cores of their own, such a range is current [5 to 14 s after a surge of 5](../delivery/feed-overload.md#at-the-end-of-the-release), and those cores are full until then.
 The case still fails. Its one core was shared with other work, the store hosts took three times as much of it as the feed servers, and after two minutes three subscribers had yet to catch up.
 With only the feed servers on that core, of which they got a third, it drained in 20 s.
+
+**Measured once more,** after the changes to [windows](OR1.md) and [silent servers](KF28.md), one run each on a busy machine. On three cores the case's load drained in 2.7 s.
+On one it had not drained when the simulator gave up, which counts the rest as missing. The store hosts had 0.59 of that core and the three feed servers 0.27, where on three cores they used 1.83 and 0.50.
+So the load needs more than two cores, mostly for the simulator's stores, and nothing was changed.
