@@ -29,7 +29,7 @@ type lookback struct {
 	// and the later changes to the same keys. The others go on beside it.
 	fresh, held inquiry
 	// watch is about the oldest of held, and waits for its store. That keeps the retention point waiting, and tells when the store is back.
-	// It is nil until watchDue, and was asked after watchAfter.
+	// It is nil until watchDue, and watchAfter is just before its change.
 	watch      merge.Reader
 	watchDue   time.Time
 	watchAfter region.Timestamp
@@ -242,7 +242,8 @@ func (s *Subscription) watchHeld() error {
 	}
 	if l.watch == nil {
 		l.watchAfter = l.held.Before()
-		l.watch = s.follow(merge.Config{After: l.watchAfter, Contents: true, PreviousOf: l.held.AskOldest()})
+		// The retention point waits at After, and older changes than these may yet come from the feed.
+		l.watch = s.follow(merge.Config{After: min(l.watchAfter, l.resolved), Contents: true, PreviousOf: l.held.AskOldest()})
 	}
 	for {
 		switch m, some, err := l.watch.Read(now); {

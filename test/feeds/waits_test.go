@@ -319,8 +319,14 @@ func TestAQuestionStaysWithADeadStoreWhileOtherChangesAreLeftOut(t *testing.T) {
 	c := startCramped(t)
 	c.awaitCapture()
 	after := c.Timestamp()
-	c.stores[1].Put(nil, []byte("x"))
-	c.awaitCapture()
+	// This holds the feed's resolved timestamp, and may commit behind a feed that is not read.
+	require.NoError(t, c.stores[0].Feed.Begin(2, []byte("b")))
+	opened := c.Timestamp()
+	c.Timestamp()
+	captured, put := c.inGo(client.SubscribeOptions{Range: secondHalf, After: after}), c.stores[1].Put(nil, []byte("x"))
+	for batch, err := captured(); batch.Resolved < put; batch, err = captured() {
+		require.NoError(t, err)
+	}
 	c.stores[1].Stop()
 	next := c.inGo(client.SubscribeOptions{After: after, PreviousValues: true})
 	var reading sync.WaitGroup
@@ -330,7 +336,9 @@ func TestAQuestionStaysWithADeadStoreWhileOtherChangesAreLeftOut(t *testing.T) {
 			_, err = next()
 		}
 	})
-	waitsLong := func(s *quarryv1.Subscriber) bool { return s.GetState() == feedwire.StateUnanswered }
+	waitsLong := func(s *quarryv1.Subscriber) bool {
+		return s.GetState() == feedwire.StateUnanswered && s.GetResolved() <= uint64(opened)
+	}
 	for n, began := 0, time.Now(); !slices.ContainsFunc(probe.Feeds(t.Context(), []string{c.feed.Addr}, nil, new(quarryv1.LagRequest))[0].Lag.GetSubscribers(), waitsLong); n++ {
 		require.Less(t, time.Since(began), harness.Patience)
 		// An earlier write to the same key stays open, so this change is left out too.
