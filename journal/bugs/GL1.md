@@ -8,6 +8,6 @@
 
 **Fix.** The size index keeps a second tree of sums, of the unmeasured regions alone, so the size takes two more descents however many there are. The bound is gone.
 
-**Cost.** About 1.3 bytes a region. The second tree follows splits and merges, and a heartbeat only of a region that is unmeasured.
+**Cost.** About 1.3 bytes a region. The second tree follows splits and merges, and a heartbeat only of a region that is unmeasured. Asking that in the index's first loop took it from 62 to 80 ns a heartbeat, on busy cores. In the second loop's rare branch it is within the noise.
 
 **Test.** `TestATenantIsOverItsQuotaHoweverManyOfItsRegionsAreUnmeasured`.

@@ -29,3 +29,8 @@ A profile then had most orders' keys in memory twice, since each change of an or
 A model that reviewed v0.8.0 read this, and it was so. A snapshot with a right checksum that lacked a section loaded without it, and one whose map was cut short had replaced the tables by then.
 Only a fault in the writer could make either. From format 6 on, a missing section is refused, and nothing is replaced until all has been read.
 The tests are `TestASnapshotThatLacksASectionIsRefused` and `TestASnapshotWhoseMapIsCutShortReplacesNothing`.
+
+## All tables at their limits at once
+
+With those orders, 65,536 stores of 32 labels and 16,384 subscriptions, beside 100,000 regions, the leader peaked at 2,180 MiB and followers at 1,800, with no election. That was one run, before orders' keys were shared, which is about 300 MiB.
+The orders took 0.85 GiB of it, and the stores 0.45. So each limit fits beside the rated map in 2 GiB, and all together do not. Rules and revocations were not filled.

@@ -27,4 +27,4 @@ Each store has its own file, so one that keeps beginning its list again leaves n
 
 The middle row was a wrong guess that the claims were all of it: 600 pages that are decoded at once take every core, and the leader hands over as slow.
 
-**Left.** The outcome is still in every replica's memory, up to its limit of 512 MiB, beside the last one.
+**Left.** The outcome is still in every replica's memory, up to its limit of 512 MiB, beside the last one. Two surveys in a row that each granted 4 million ranges, on the rated map, took the leader to 1,581 and then 1,938 MiB.

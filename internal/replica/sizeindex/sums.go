@@ -162,7 +162,6 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 		place, bytes, keys := state.Load(slot)
 		if place == places[i] {
 			leaves[i], deltas[i] = place.Leaf, keytree.Size{Bytes: bytes - held[i].Bytes, Keys: keys - held[i].Keys}
-			s.addUnsure(place.Leaf, keytree.Weight{Bytes: deltas[i].Bytes, Keys: deltas[i].Keys}, place.Kind)
 		} else {
 			was, totals := places[i], s.totalsOf(slot)
 			lost, gained := keytree.Weight{}.Minus(was.Kind.Weight(held[i].Bytes, held[i].Keys)), place.Kind.Weight(bytes, keys)
@@ -186,14 +185,16 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 		totals, delta := s.totalsOf(slot), deltas[i]
 		switch first, second, third, leader, three := places[i].ThreeVoters(); {
 		case delta == keytree.Size{}:
-		case three:
+		case three && places[i].Kind == regiontree.Region:
 			totals.peerBytes[first] += delta.Bytes
 			totals.peerBytes[second] += delta.Bytes
 			totals.peerBytes[third] += delta.Bytes
 			totals.rest[leader].leaderBytes += delta.Bytes
 			totals.rest[leader].leaderKeys += delta.Keys
 		default:
-			totals.credit(state, places[i], keytree.Weight{Bytes: delta.Bytes, Keys: delta.Keys})
+			gained := keytree.Weight{Bytes: delta.Bytes, Keys: delta.Keys}
+			totals.credit(state, places[i], gained)
+			s.addUnsure(places[i].Leaf, gained, places[i].Kind)
 		}
 	}
 	s.order.Resize(leaves[:len(slots)], deltas[:len(slots)])
