@@ -35,3 +35,5 @@ With all of these changes, and whole [ranks](JL6.md), `BenchmarkTakeover` takes 
 | 256 challenged ranges a tick | Past that a store walks the claims once a tick, and only while it ticks and loses keys at once |
 | 2,048 lookups at a time | That is 100,000 regions a second at 20 ms |
 | 32 lists of owed reports, in a store | They are asked for again at the next tick |
+
+Seed 93844 of `TestAnyInterleaving` fails with and without these changes: a backlog that is draining needs a few more rounds than the test allows for it. No change is lost.

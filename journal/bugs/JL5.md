@@ -16,6 +16,7 @@ Offers that are alike share one claim, so a region that waits takes about 100 by
 | Take the room from subscribers | They would reconnect in the worst moment |
 
 **Result.** A peak of 1,362 MiB in three runs on four shared cores, which is the collector's limit. About 840 were live. The feed resumed after 20 s, where the tester had 16 to 17 on eight cores.
+Once listed keys that are attached were no longer offered again, one more run had 1,343 MiB and 12.7 s, with the limit enforced by `prlimit --data`.
 
 **Tests.** `TestATakeoverThatOutrunsTheServerStaysWithinItsRoom` and `TestManyStoresThatOfferLongKeysShareOneRoom`, in `internal/feed/frontier`. `TestWithNoRoomForReports`, in `internal/feed/feedsim`.
 The random histories did not notice a report that overtakes an answer, so that has a case of its own.

@@ -24,3 +24,5 @@
 **Left.** The bounds for holds, kept events, answers and relays still add up to more than the 256 MiB set aside for them. No run has filled them all at once.
 
 [NF3](NF3-parts.md) has its own account.
+
+Those peaks are of resident memory, which `--memory` bounds. Under `prlimit --data` of 512 or 576 MiB the server dies in NF2's case: that counts address space, of which it had 562 MiB while 420 were resident. No limit on resident memory was enforced. NF1's case passes under 512.
