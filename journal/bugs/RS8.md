@@ -32,4 +32,14 @@ I expected 2.2 s. Filing the IDs, and first touches of 2.6 GB, are most of the r
 | The longest that a heartbeat waited, ms | 88, 80, 29 | 244, 40, 410 |
 | Longest pause in acknowledgements at the restart, ms | 23, 34, 7 | 82, 9, 97 |
 
-No heartbeat waited for seconds, in either build. **But the new build is worse on both counts, and that is not traced.** Loading or applying may have grown dearer. The pauses would fit an election at the restarted replica's fence, but the runs' logs were not kept.
+No heartbeat waited for seconds, in either build, but the new one looks worse. So 042c5d6b, which lacks the fixes at the limits, and 21ced77c then took turns for 65 s, with their logs kept. The host withheld 210 to 630 core-seconds from each run of the first two pairs, and 4 from the last.
+
+| | 042c5d6b | 21ced77c |
+|---|---|---|
+| From the restart to the first answers, s | 50, 22.8, 13.2 | 39, 32, 14.5 |
+| Heartbeats' worst window, ms | 5,636, 39, 11.5 | 255, 311, 9.1 |
+| Longest pause at the restart, ms | 142, 11, 6 | 133, 184, 7 |
+
+My guess, an election at the fence, was wrong: the leader kept its place within 6 ms each time. Both bad windows of 21ced77c had a sync of 133 or 255 ms in the second of the restart, on the disk that all replicas share.
+In all three runs with a long pause, the follower had last finished a snapshot over 18 s before, and in the others under 9 s. So it was probably writing one when it was killed, and the start deals with that file. That was not tried by itself.
+The same age explains the longer returns. **Neither a slowdown nor its absence is shown:** the one quiet pair is level.
