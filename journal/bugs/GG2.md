@@ -13,3 +13,5 @@
 **Tests.** `TestATenantGainsNoTurnsByDiallingAnewForEachRead` and `TestConnectionsThatComeAndGoStarveNoOtherOfTheSameHolder`.
 
 **Cost.** A second heap on the way of a heavy client's turn.
+
+**GA7,** which another tester found in that fix: a party was forgotten with its last connection, so a single worker that dialled anew still paid nothing, and others got a tenth of their pages. About a thousand parties are now kept beyond those that are connected. `TestATenantStillOwesForALongReadOnceItHasHungUp` shows it.

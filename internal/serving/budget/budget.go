@@ -52,8 +52,9 @@ type Budget struct {
 	congested func() bool
 	// readers and writers hold the open connections.
 	readers, writers map[*Client]struct{}
-	// parties has those of the holders that are connected.
+	// parties has those of the holders that are connected, and some more. swept is how many were left when those were last dropped.
 	parties map[fairshare.Claimant]*party
+	swept   int
 	own     party
 	// openBytes is what the readers take, and writerBytes the writers.
 	openBytes, writerBytes int

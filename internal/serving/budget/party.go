@@ -2,15 +2,18 @@ package budget
 
 import (
 	"container/heap"
+	"maps"
 	"time"
 
 	"quarry.example/quarry/internal/fairshare"
 )
 
+// fewParties are kept after their last connection, so that one which dials anew for each read still owes for the last.
+const fewParties = 1024
+
 // party is the connections that have one share of each lane between them, however many they are and however briefly they last:
 // those of a certificate's holder, or all that are the cluster's own.
 type party struct {
-	holder fairshare.Claimant
 	// own gives it as much as all other parties together, since others wait for its answers.
 	own     bool
 	clients int
@@ -45,9 +48,14 @@ func (c *Client) ServeCluster() {
 }
 
 func (b *Budget) partyOf(holder fairshare.Claimant) *party {
-	if b.parties[holder] == nil {
-		b.parties[holder] = &party{holder: holder}
+	if p := b.parties[holder]; p != nil {
+		return p
 	}
+	if len(b.parties) > 2*b.swept+fewParties {
+		maps.DeleteFunc(b.parties, func(_ fairshare.Claimant, p *party) bool { return p.clients == 0 })
+		b.swept = len(b.parties)
+	}
+	b.parties[holder] = new(party)
 	return b.parties[holder]
 }
 
@@ -68,12 +76,9 @@ func (c *Client) joinParty(p *party) {
 	}
 }
 
-// leaveParty forgets a party with its last client. Their jobs that still wait keep its stakes.
 func (c *Client) leaveParty() {
-	if p := c.party; c.inParty {
-		if p.clients--; p.clients == 0 && !p.own {
-			delete(c.budget.parties, p.holder)
-		}
+	if c.inParty {
+		c.party.clients--
 	}
 	c.inParty = false
 }

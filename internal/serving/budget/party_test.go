@@ -74,6 +74,12 @@ func TestATenantGainsNoTurnsByDiallingAnewForEachRead(t *testing.T) {
 	}
 }
 
+func TestATenantStillOwesForALongReadOnceItHasHungUp(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		requireEqualWork(t, r.redial(1, 20*time.Millisecond, holder(1)), r.crowd(1, time.Millisecond, func(_ int, c *Client) { c.Claim(holder(2)) }))
+	})
+}
+
 func TestConnectionsThatComeAndGoStarveNoOtherOfTheSameHolder(t *testing.T) {
 	run(t, limits, func(t *testing.T, r *rig) {
 		r.redial(9, time.Millisecond, 0)
@@ -83,16 +89,16 @@ func TestConnectionsThatComeAndGoStarveNoOtherOfTheSameHolder(t *testing.T) {
 	})
 }
 
-func TestAPartyIsForgottenWithItsLastConnection(t *testing.T) {
+func TestOnlyAFewPartiesAreKeptAfterTheirLastConnection(t *testing.T) {
 	b := New(limits, nil)
-	for i := range 100 {
+	for i := range 10 * fewParties {
 		ctx, leave := b.Join(t.Context())
 		if ClientOf(ctx).Claim(holder(i)); i%2 == 0 {
 			ClientOf(ctx).ServeCluster()
 		}
 		leave()
+		require.Less(t, len(b.parties), fewParties+10)
 	}
-	require.Empty(t, b.parties)
 }
 
 func TestTheClustersOwnReadsHaveHalfOfALaneHoweverManyRoutersAsk(t *testing.T) {
