@@ -95,7 +95,7 @@ func (m *moment) checkDated(at region.Timestamp, limits client.RetentionLimits) 
 		return errors.New("the replicas' clocks have jumped ahead since then, so this time does not say which changes followed it: " +
 			"give a timestamp instead, such as the last that you have seen resolved, or begin again with --contents")
 	}
-	return fmt.Errorf("the replicas' clocks disagreed or seemed set back, so timestamps may then have been behind the date, and this time does not say which changes followed it: "+
+	return fmt.Errorf("the replicas' clocks disagreed after a restart, so timestamps may then have been behind the date, and this time does not say which changes followed it: "+
 		"give a timestamp instead, such as %d, which is from before that", limits.BehindFrom)
 }
 

@@ -26,11 +26,7 @@ type stopwatch struct {
 // tick returns the payload of one, which tells of the doubts that are new.
 func (w *stopwatch) tick(doubts quorumtime.Doubts) []byte {
 	doubted, jumped := doubts.Stamps != w.doubts.Stamps, doubts.Jumps != w.doubts.Jumps
-	var setBack int64
-	if doubts.Returns != w.doubts.Returns {
-		setBack = doubts.SetBack
-	}
-	return wire.AppendUints(nil, uint64(w.uptime), rules.Bit(doubted), rules.Bit(jumped), uint64(setBack))
+	return wire.AppendUints(nil, uint64(w.uptime), rules.Bit(doubted), rules.Bit(jumped))
 }
 
 // look takes the uptime that had been applied by now. A tick carries no time over, since a lease of three must last two whole periods.

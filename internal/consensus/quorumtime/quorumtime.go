@@ -27,9 +27,6 @@ type Clock struct {
 	// agreed says that a majority of the clocks has borne last out since this process began, so that it lacks no time.
 	agreed bool
 	doubts Doubts
-	// highest is the latest that last has been, and levelAt when it was last about that, on the monotonic clock.
-	highest time.Time
-	levelAt time.Duration
 }
 
 // Doubts tell of stamps that may have been behind the date by more than Lateness.
@@ -39,9 +36,6 @@ type Doubts struct {
 	Stamps uint64
 	// Jumps counts the times that most clocks jumped ahead, which may have been to set them right.
 	Jumps uint64
-	// Returns counts those that only made up for a step back, as when readings were late. SetBack is a stamp from before the last such step.
-	Returns uint64
-	SetBack int64
 }
 
 // origin returns what a clock read when the monotonic one was at 0. It does not round: the Clock keeps the latest of many
@@ -118,23 +112,6 @@ func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 		c.last = last
 	}
 	c.followed = stamp
-	c.noteLevel(elapsed)
-}
-
-func (c *Clock) noteLevel(elapsed time.Duration) {
-	c.highest = later(c.highest, c.last)
-	if !c.highest.After(c.last.Add(Lateness)) {
-		c.levelAt = elapsed
-	}
-}
-
-func (c *Clock) noteJump(to time.Time) {
-	if to.After(c.highest.Add(Lateness)) {
-		c.doubts.Jumps++
-		return
-	}
-	c.doubts.Returns++
-	c.doubts.SetBack = c.at(c.levelAt)
 }
 
 // Doubts returns those since this process began.
@@ -164,7 +141,7 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 			c.last = unpassed
 		}
 		if c.agreed && reached.After(c.last.Add(Lateness)) {
-			c.noteJump(reached)
+			c.doubts.Jumps++
 		}
 		c.last = later(c.last, reached)
 		c.agreed = c.agreed || unpassed.Sub(reached) <= Lateness
@@ -180,7 +157,6 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 		if !c.agreed && unpassed.After(c.last.Add(Lateness)) {
 			c.doubts.Stamps++
 		}
-		c.noteLevel(elapsed)
 	}
 	return c.at(elapsed)
 }

@@ -78,8 +78,8 @@ func (m *Machine) tick(s rules.Step, payload []byte) error {
 	}
 	if s.Version >= Version9 {
 		d := wire.Decode(payload)
-		_, doubted, jumped, setBack := d.Uint(), d.Uint(), d.Uint(), d.Uint()
-		m.feeds.NoteClocks(s, doubted != 0, jumped != 0, int64(setBack))
+		_, doubted, jumped := d.Uint(), d.Uint(), d.Uint()
+		m.feeds.NoteClocks(s, doubted != 0, jumped != 0)
 	}
 	m.feeds.Tick(m.timed(s))
 	m.surveys.Tick()

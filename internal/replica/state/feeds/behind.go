@@ -1,7 +1,6 @@
 package feeds
 
 import (
-	"cmp"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -14,15 +13,10 @@ type behind struct{ from, until region.Timestamp }
 
 // NoteClocks comes before a Tick, from version 9. doubted says that the leader has not been sure of the time since the last.
 // jumped says that most clocks have jumped ahead. Nothing shows for how long they may have been slow.
-// setBack, unless 0, says that the time has returned from a step back, which came after that.
-func (t *Table) NoteClocks(s rules.Step, doubted, jumped bool, setBack int64) {
+func (t *Table) NoteClocks(s rules.Step, doubted, jumped bool) {
 	b := &t.behind
 	if b.until != 0 && b.until < t.Retention {
 		*b = behind{}
-	}
-	if setBack > 0 {
-		since := region.TimestampAt(time.UnixMilli(setBack))
-		*b = behind{from: min(cmp.Or(b.from, since), since)}
 	}
 	if jumped {
 		*b = behind{from: 1}
