@@ -68,6 +68,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [shares-of-reads](requests/shares-of-reads.md) | Shares of reads: gateways, tenants and the cluster's own |
 | [overload](requests/overload.md) | Why falling behind made reports dearer, and what goes first |
 | [tenfold](requests/tenfold.md) | Two million heartbeats a second at 20 million regions |
 | [slow-seconds](requests/slow-seconds.md) | What made the slow seconds at ten times the load |
@@ -101,6 +102,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [surveys-on-disk](ownership/surveys-on-disk.md) | A survey's answers stay on the leader's disk |
 | [store-table](ownership/store-table.md) | One process for each store, folders' marks, and removal on a store's own word |
 | [departures](ownership/departures.md) | An old folder stays old, whatever restores it has been through |
 | [closed-clusters](ownership/closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
@@ -160,6 +162,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [waiting-holds-nothing](delivery/waiting-holds-nothing.md) | Whoever waits holds nothing that another needs |
 | [feed-handover](delivery/feed-handover.md) | Moving keys without a stall, weighing shards at the relays, and what gives way on a full link. *Partly superseded by [attach-by-sum](capture/attach-by-sum.md)* |
 | [wide-crowds](delivery/wide-crowds.md) | One server for each wide subscriber |
 | [whole-transactions](delivery/whole-transactions.md) | Changes in commit order, in bounded memory |
@@ -184,6 +187,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [kafka-trails](subscriptions/kafka-trails.md) | A Kafka sink writes only behind records that it has read back |
 | [table-proofs](subscriptions/table-proofs.md) | What a commit to PostgreSQL proves |
 | [sinks-prove-continuity](subscriptions/sinks-prove-continuity.md) | Every run of a sink proves that it continues its destination |
 | [conditions](subscriptions/conditions.md) | A subscriber's saves carry their conditions |
@@ -255,6 +259,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [fleet-v9](measuring/fleet-v9.md) | Feeds and lookups through a takeover, on separate machines |
 | [cost-of-fixes-v9](measuring/cost-of-fixes-v9.md) | What the fixes after v0.8.0 cost |
 | [cost-of-version-7](measuring/cost-of-version-7.md) | What the fixes of v0.7.0 cost |
 | [baseline](measuring/baseline.md) | The first versions that passed, which later ones are compared with |

@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 119 | [At the limits](open-at-the-limits.md), [NF1-NF3](NF1-NF3.md), [JC1](JC1.md) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 173 | See the [README](../../README.md#known-issues) |
 
 ## The map
 
@@ -749,24 +749,67 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 
 ## Found in v0.8.0, and in its fixes
 
+- [CI4](CI4.md) A test expected an order among different keys
+- [CI5](CI5.md) Under TLS, a simulator's worker could leave before the run began
+- [GD1](GD1.md) A feed with previous values expired behind what it had set aside
+- [GF1](GF1.md) A feed with previous values expired while its store was down
+- [GF2](GF2.md) Beside a dead store, a healthy one's changes took 5 s
+- [GG2](GG2.md) Readers that dialled anew for each read starved all others
+- [GG3](GG3.md) Guides denied tenants
+- [GL1](GL1.md) A tenant with many unmeasured regions was not over its quota
+- [GL2](GL2.md) A store with long keys could not be cordoned
+- [GR1](GR1.md) After a restore, a webhook got changes behind its markers
+- [GR2](GR2.md) A user's key passed for Kafka's marker
+- [GR3](GR3.md) After most clocks had been slow, a start from a time skipped writes
+- [GR4](GR4.md) A sink forgot an aborted marker that readers had had
+- [GR5](GR5.md) A folder with parts could not be continued after a restore
+- [GS1](GS1.md) Markers passed a change whose commit Kafka had lost
+- [GS2-GS3](GS2-GS3.md) The first rule for a marker that a reader has left
+- [GS4](GS4.md) A loss between a sink's first look and its first run was passed
+- [GS5](GS5.md) A long record could not be read back over a slow link
+- [GS6](GS6.md) A lost cluster's timestamp passed once it had been saved
+- [GT1](GT1.md) The upgrade's rule for Debezium's values misread the last release's
+- [GT2](GT2.md) One old marker that a reader had left brought changes back
+- [HC3](HC3.md) Stalled HTTP consumers delayed another's long value
 - [JC1](JC1.md) One of five that restarts beside two dead voters waits for a vouch
 - [JC2](JC2.md) A start with `--trust-disk` left the folder's seal good for a copy
+- [JC3](JC3.md) Distant followers were called cut off
 - [JC4](JC4.md) Two old disks of five proved each other's seals
 - [JC5](JC5.md) A run without the memo left it good for the old folder
+- [JC6](JC6.md) A second replaced member stayed for five seconds
+- [JC7](JC7.md) A restarted follower that could not reach the leader ended a term every 2 s
+- [JD1](JD1.md) Consumers that waited for a dead store kept the room for long values
 - [JD2](JD2.md) Storekit kept writes that nobody waited for
+- [JD3](JD3.md) Questions for a dead store kept the subscribers' memory
 - [JF1](JF1.md) A stream that was left behind expired a healthy subscription
+- [JF2-status](JF2-status.md) A feed that waited for a store was blamed on its subscriber, beside "Healthy"
 - [JF2](JF2.md) Hosted streams never left a server that was cut off
+- [JF3](JF3.md) Streams that waited for a dead store kept the room for long values
 - [JF4](JF4.md) A stuck prefix starved the others
 - [JF5](JF5.md) The contents followed their own receipt
+- [JF6](JF6.md) Hosted streams' buffers were outside `--memory`
+- [JF7](JF7.md) Questions filled a server's memory, and none could finish
 - [JF8](JF8.md) An old receipt was taken for the checkpoint
 - [JK1](JK1.md) A peer that lacked some long values never caught up
 - [JK2](JK2.md) A returning founder exited, or skipped confirmed writes
 - [JK3](JK3.md) A frozen follower ended its leader
 - [JK4](JK4.md) A live majority elected nobody
 - [JK5](JK5.md) A returning founder erased the committed log of every peer
+- [JL1](JL1.md) A few long keys stopped feeds in a takeover
+- [JL2](JL2.md) A feed server kept the borders of merged regions
+- [JL3](JL3.md) After a restart, subscribers held the memory that their regions needed
+- [JL4](JL4.md) A replica that was still replaying was made leader
+- [JL5](JL5.md) A large takeover took a feed server past `--memory`
+- [JL6](JL6.md) From version 2²³ on, feeds did not follow an heir
+- [JL7](JL7.md) Orders at their limit took replicas past 2 GiB
+- [JL8](JL8.md) A survey of the rated map did not fit a replica
+- [JM1](JM1.md) Lists of peers were outside a store's quota
+- [JM2](JM2.md) Splits with short keys escaped their pacing
 - [JM3](JM3.md) A split overtook its own merge
+- [JM4](JM4.md) Departed IDs piled up
 - [JO1](JO1.md) Following the manual from three voters to one lost acknowledged writes
 - [JO2](JO2.md) `recover` ignored a member file that it could not use
+- [JO3](JO3.md) One full disk ended a series of backups
 - [JO4](JO4.md) After a restore, sizes passed the backup's figures off as current
 - [JO5-JU5-JU6](JO5-JU5-JU6.md) Planners that waited or exited wrongly, and a wrong cause
 - [JP1](JP1.md) A row policy made the sink skip deletes
@@ -793,8 +836,11 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [JT13](JT13.md) A slip in a URI gave more keys
 - [JT14](JT14.md) A feed server that started served revoked consumers
 - [JU1](JU1.md) An emptied table passed for exact
+- [JU2](JU2.md) The way out of a lost majority went in a circle
 - [JU3](JU3.md) The manual's steps to a new authority destroyed the old one
 - [JU4](JU4.md) Labels that were typed with a comma or spaces were misread
+- [JV1](JV1.md) Gateways throttled lookups, and feeds waited behind routers
+- [JV2](JV2.md) An heir was asked for 256 late reports at a time
 - [JW1](JW1.md) A temporary file that the disk had dropped lost changes
 - [JW2](JW2.md) A leader whose disk hung kept its regions
 - [JW3](JW3.md) A full disk left hashistore unable to start
@@ -828,11 +874,13 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KN12](KN12.md) A feed server's certificate acted, and was logged, as any administrator
 - [KN13](KN13.md) An idle subscription held history for ever on an upgraded cluster
 - [KN15](KN15.md) A replica that died after a commit left no audit line
-- [NA1-NA2](NA1-NA2.md) A group's markers can pass Kafka's loss of a part's last changes
+- [KN17](KN17.md) One dead store held up the whole of a feed with previous values
+- [NA1-NA2](NA1-NA2.md) A group's markers passed Kafka's loss of a part's last changes
 - [NA3](NA3.md) The advice for a bucket from a live copy left a gap
-- [NA4](NA4.md) The write that finds Kafka's loss stays ahead of what is sent again
+- [NA4](NA4.md) The write that found Kafka's loss stayed ahead of what was sent again
 - [NA5](NA5.md) An emptied member with `--join` asked only those addresses for revocations
-- [NF1-NF3](NF1-NF3.md) Open writes and long keys at a feed server's limits
+- [NF1-NF3](NF1-NF3.md) Open writes at a feed server's limits
+- [NF3-parts](NF3-parts.md) `--parts 64` was refused on a map with long borders
 - [NK1](NK1.md) Hashistore served a folder whose logs were older than its mark
 - [NK2](NK2.md) A refused start destroyed the log that was put back
 - [NK3](NK3.md) The check for missing files refused a sound folder
@@ -866,5 +914,11 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [NT9](NT9.md) A replica that waited to join asked nobody for revocations
 - [NT10](NT10.md) A distant gateway never learned of a revocation
 - [NU1-NU9](NU1-NU9.md) What the fixes of subscriptions had left
+- [NU2](NU2.md) A start that no store saw passes after a whole restore
+- [NU3](NU3.md) A restored cluster refused timestamps that it had just given
+- [NU7](NU7.md) Contents came again after an end that was never saved
+- [NU15](NU15.md) A destination that a program set on an answer was dropped
 - [OU8-OU9](OU8-OU9.md) An ending sink aborted its successor's transaction, and one waits on too few brokers
+- [SM9](SM9.md) A program that was cut off while every replica moved never found them again
+- [late-takeovers](late-takeovers.md) The simulator hid its own late takeovers
 - [open-at-the-limits](open-at-the-limits.md) Open bugs at the limits of feeds, gateways and replicas

@@ -27,3 +27,21 @@ func lateReadings(t *testing.T, by time.Duration) {
 	}
 	require.Zero(t, leader.Doubts().Jumps)
 }
+
+func TestGR9_ANewLeaderNoticesThatSlowClocksWereJustSetRight(t *testing.T) { setRight(t, false) }
+func TestGR9_Control(t *testing.T)                                         { setRight(t, true) }
+
+// setRight has a replica apply an entry that is stamped a minute behind, and stamp the next with right clocks.
+func setRight(t *testing.T, ledBefore bool) {
+	const began, slow = 1_800_000_000_000, 60_000
+	var replica quorumtime.Clock
+	replica.SetVoters(1, []uint64{1, 2, 3})
+	replica.Follow(began-slow, 0)
+	if ledBefore {
+		replica.Hear(2, began-slow, 0)
+		replica.Stamp(began-slow, 0)
+	}
+	replica.Hear(2, began+1000, time.Second)
+	replica.Stamp(began+1000, time.Second)
+	require.NotZero(t, replica.Doubts())
+}
