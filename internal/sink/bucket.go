@@ -168,7 +168,7 @@ func (b *bucket) shownMarker(ctx context.Context, noted region.Timestamp) (marke
 
 func (b *bucket) lastFiled(ctx context.Context) (marker region.Timestamp, alone bool, _ error) {
 	err := b.retry(ctx, func() (err error) {
-		marker, alone, err = b.shownMarker(ctx, b.arrived.Marked)
+		marker, alone, err = b.shownMarker(ctx, 0)
 		return err
 	})
 	return marker, alone, err

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -10,7 +11,7 @@ import (
 // filing is a destination of files, which readers may delete. Its note says how far it went.
 type filing interface {
 	readable
-	// lastFiled returns the marker in its last such file, or the note if it has none, and whether that is its only file.
+	// lastFiled returns the marker in its last such file, or 0 if it has none, and whether that is its only file.
 	lastFiled(ctx context.Context) (marker region.Timestamp, alone bool, _ error)
 	// lowerNote is given a timestamp that is not past the note. Marked then returns it too.
 	lowerNote(ctx context.Context, marked region.Timestamp) error
@@ -31,16 +32,18 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) error
 	if err != nil {
 		return err
 	}
-	if fallen && marker != 0 && marker < checkpoint {
-		return fmt.Errorf("the checkpoint is a backup's, and the last marker in %s is from before it. If readers have deleted later ones, give --after its last marker that they had. "+
-			"Otherwise it is a copy that lacks changes: %s", to, fillGap(marker))
-	}
-	if to.left().Through <= checkpoint {
-		return nil
-	}
-	// Readers have had later markers, by the operator's word, and have deleted all else. Without parts that word is all that is needed.
-	if leftOver := alone && marker < s.After && len(s.listed.Parts) > 1; leftOver {
+	lacks := fallen && marker != 0 && marker < checkpoint
+	// Readers may have deleted all but some old marker. Only without parts does the operator say how far they have got.
+	if deleted := marker == 0 || alone && marker < s.After; deleted && !lacks && (s.After == 0 || len(s.listed.Parts) > 1) {
 		marker = to.left().Through
 	}
-	return to.lowerNote(ctx, min(max(marker, checkpoint, s.held.Through), to.left().Through))
+	if noted := to.left().Through; noted > checkpoint {
+		err = to.lowerNote(ctx, min(max(marker, checkpoint, s.held.Through), noted))
+	}
+	if err != nil || !lacks {
+		return err
+	}
+	lowest, err := s.lowestMarker(ctx, s.listed, max(len(s.listed.Parts), 1))
+	return cmp.Or(err, fmt.Errorf("the checkpoint is a backup's, and the last marker in %s is from before it. If readers have deleted later ones, "+
+		"delete that too, and give --after its last marker that they had, or the lowest of any part's. Otherwise it is a copy that lacks changes: %s", to, fillGap(lowest)))
 }

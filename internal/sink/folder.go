@@ -127,7 +127,7 @@ func (f *folder) shownMarker(entries []os.DirEntry) region.Timestamp {
 func (f *folder) lastFiled(context.Context) (marker region.Timestamp, alone bool, _ error) {
 	entries, err := os.ReadDir(f.dir)
 	files := slices.DeleteFunc(slices.Clone(entries), func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), ".") })
-	return f.shownMarker(entries), len(files) == 1, err
+	return f.filedMarker(entries), len(files) == 1, err
 }
 
 func (f *folder) lowerNote(_ context.Context, marked region.Timestamp) error {

@@ -117,17 +117,32 @@ func (s *Sink) checkHoldings(ctx context.Context, saved client.NamedSubscription
 	return s.compare(ctx, saved, together(ofParts(saved), apart))
 }
 
-func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, wanted []holding) error {
-	read := func(part int, wanted holding) (holding, error) {
-		to := s.To
-		if len(saved.Parts) > 0 {
-			to, _ = to.ForPart(part)
-		}
-		return to.(readable).holds(ctx, wanted)
+// readPart takes the first for all, if they are not read apart.
+func (s *Sink) readPart(ctx context.Context, saved client.NamedSubscription, part int, wanted holding) (holding, error) {
+	to := s.To
+	if len(saved.Parts) > 0 {
+		to, _ = to.ForPart(part)
 	}
+	return to.(readable).holds(ctx, wanted)
+}
+
+// lowestMarker returns the last that each of so many parts shows.
+func (s *Sink) lowestMarker(ctx context.Context, saved client.NamedSubscription, parts int) (region.Timestamp, error) {
+	lowest := untold
+	for part := range parts {
+		found, err := s.readPart(ctx, saved, part, holding{Through: untold})
+		if err != nil {
+			return 0, err
+		}
+		lowest = min(lowest, found.Through)
+	}
+	return lowest, nil
+}
+
+func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, wanted []holding) error {
 	wentBack := false
 	for part := range wanted {
-		found, err := read(part, wanted[part])
+		found, err := s.readPart(ctx, saved, part, wanted[part])
 		if err != nil {
 			return err
 		}
@@ -136,13 +151,9 @@ func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, want
 	if !wentBack {
 		return nil
 	}
-	lowest := untold
-	for part := range wanted {
-		found, err := read(part, holding{Through: untold})
-		if err != nil {
-			return err
-		}
-		lowest = min(lowest, found.Through)
+	lowest, err := s.lowestMarker(ctx, saved, len(wanted))
+	if err != nil {
+		return err
 	}
 	return fmt.Errorf("%s has lost changes that it had acknowledged, or is an older copy, so later markers would pass a gap: "+
 		"if a newer copy exists, give that as --to. Otherwise %s", s.To, fillGap(lowest))

@@ -52,10 +52,10 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 	return wire.CheckUnambiguous(s.After, region.Timestamp(directory.GetAmbiguousAfter()))
 }
 
-// hasFallenBack says whether a checkpoint is a backup's, no run has begun since, and the operator has said nothing of where to go on.
+// hasFallenBack says whether a checkpoint is a backup's, no run has begun since, and the operator's word does not reach it.
 // One whose history is gone does not count, since it has its own advice.
 func (s *Sink) hasFallenBack(ctx context.Context, checkpoint region.Timestamp, held holding) (bool, error) {
-	if s.After != 0 {
+	if s.After >= checkpoint {
 		return false, nil
 	}
 	limits, err := s.Client.RetentionLimits(ctx)

@@ -8,7 +8,7 @@
 
 **Fix.** The replicas refuse that too, unless the save names their cluster.
 
-**What is left.** With `--keep-feeds` the subscription has not expired, and such a save is the same as one of a resolved timestamp. Refusing both would stop every subscriber of v0.8.0 on that cluster.
+**What is left.** With `--keep-feeds`, or if it was created again (GA5), the subscription has not expired, and such a save is the same as one of a resolved timestamp. Refusing both would stop every subscriber of v0.8.0 on that cluster.
 
 **Cost.** On such a cluster, a program of v0.8.0 that reads an expired subscription's contents anew must create it again.
 

@@ -18,6 +18,6 @@
 
 **Cost.** Once for each such subscription, the contents' end waits for the history up to the next resolved timestamp, which is read twice. Over gRPC a subscriber still says `contents_consumed`.
 
-**What is left.** A change has the very next timestamp, and the subscriber ends between those two batches. No number then lies between the contents and that change, so its request is the same as that of one which has had nothing. Repeats are the safe answer. `go run ./test/known NU7` shows it.
+**What is left.** A change has the very next timestamp, and the subscriber ends between those two batches. No number then lies between the contents and that change, so its request is the same as that of one which has had nothing. Repeats are the safe answer. Until the cluster version has risen, they also follow a saved end in that case, as in v0.8.0 (GD2). `go run ./test/known NU7` shows it.
 
 **Tests.** `TestContentsDoNotFollowAnEndThatWasNeverSaved` and `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents`.

@@ -97,10 +97,13 @@ func TestANoteThatWasDoubtedHidesNothingFromTheNextSink(t *testing.T) {
 	require.True(t, f.sendsTheChange())
 }
 
-// The folder's one marker is older than the checkpoint, and its note later. It may be a sound one, or a copy that lacks the change.
+// The folder's one marker, if it has any, is older than the checkpoint, and its note later. It may be a sound one, or a copy that lacks the change.
 func TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint(t *testing.T) {
 	t.Parallel()
-	for _, givesAfter := range []bool{false, true} {
+	for _, run := range []struct {
+		left       int
+		givesAfter bool
+	}{{1, false}, {1, true}, {0, true}} {
 		c, _, store := harness.StartFed(t, "", 1)
 		c.Quarry("subscription", "create", "out")
 		to := harness.ToFolder(t)
@@ -114,10 +117,10 @@ func TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint(t *testing.
 		files, err := filepath.Glob(filepath.Join(dir.Path, "[0-9]*"))
 		require.NoError(t, err)
 		f := &aheadAndBehind{Rig: c, store: store, to: to, change: store.Put(nil, []byte("a"))}
-		f.remove(files[1:])
+		f.remove(files[run.left:])
 		require.NoError(t, os.Mkdir(filepath.Join(dir.Path, ".marked", fmt.Sprint(store.Timestamp())), 0o700))
 		var flags []string
-		if givesAfter {
+		if run.givesAfter {
 			flags = append(flags, fmt.Sprint("--after=", f.change-1))
 		}
 		require.True(t, f.sendsTheChange(flags...))

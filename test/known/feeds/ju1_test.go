@@ -13,11 +13,21 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-func TestJU1_AFolderOfTheLastReleaseThatWentBackIsRefused(t *testing.T) { putAFolderBack(t, true) }
-func TestJU1_Control(t *testing.T)                                      { putAFolderBack(t, false) }
-
 // A sink of v0.8.0 saves no bookmark, for which an empty one stands.
-func putAFolderBack(t *testing.T, ofLastRelease bool) {
+func TestJU1_AFolderOfTheLastReleaseThatWentBackIsRefused(t *testing.T) {
+	sendToACopy(t, func(c *harness.Rig, _, _ string) {
+		resumed, err := c.Client.ResumeSubscription(t.Context(), "out")
+		require.NoError(t, err)
+		save := resumed.Renewal(resumed.FencingToken, resumed.Checkpoint)
+		save.Bookmark = []byte{0}
+		require.NoError(t, harness.ErrorOf(c.Client.RenewSubscription(t.Context(), save)))
+	})
+}
+
+func TestJU1_Control(t *testing.T) { sendToACopy(t, func(*harness.Rig, string, string) {}) }
+
+// sendToACopy requires that a sink stops at a copy of its folder which lacks a change.
+func sendToACopy(t *testing.T, prepare func(c *harness.Rig, dir, copied string)) {
 	c, _, store := harness.StartFed(t, "", 1)
 	c.Quarry("subscription", "create", "out")
 	dir, copied := filepath.Join(t.TempDir(), "changes"), filepath.Join(t.TempDir(), "copy")
@@ -31,13 +41,7 @@ func putAFolderBack(t *testing.T, ofLastRelease bool) {
 	send()
 	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
 	send()
-	if ofLastRelease {
-		resumed, err := c.Client.ResumeSubscription(t.Context(), "out")
-		require.NoError(t, err)
-		save := resumed.Renewal(resumed.FencingToken, resumed.Checkpoint)
-		save.Bookmark = []byte{0}
-		require.NoError(t, harness.ErrorOf(c.Client.RenewSubscription(t.Context(), save)))
-	}
+	prepare(c, dir, copied)
 	running, _ := c.SinkLog("--to", copied)
 	written, ended := store.Put(nil, []byte("k")), make(chan struct{})
 	go func() { _ = running.Wait(); close(ended) }()
