@@ -45,6 +45,7 @@ func sendToACopy(t *testing.T, prepare func(c *harness.Rig, dir, copied string))
 	running, _ := c.SinkLog("--to", copied)
 	written, ended := store.Put(nil, []byte("k")), make(chan struct{})
 	go func() { _ = running.Wait(); close(ended) }()
+	defer func() { _ = running.Process.Kill(); <-ended }()
 	require.Eventually(t, func() bool {
 		select {
 		case <-ended:
