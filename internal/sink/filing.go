@@ -43,7 +43,11 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) error
 	if err != nil || !lacks {
 		return err
 	}
+	var ifSound string
+	if len(s.listed.Parts) <= 1 {
+		ifSound = fmt.Sprintf("If it is no copy, and its sink only stopped before that checkpoint's marker, give --after %d. ", checkpoint)
+	}
 	lowest, err := s.lowestMarker(ctx, s.listed, max(len(s.listed.Parts), 1))
 	return cmp.Or(err, fmt.Errorf("the checkpoint is a backup's, and the last marker in %s is from before it. If readers have deleted later ones, "+
-		"delete that too, and give --after its last marker that they had, or the lowest of any part's. Otherwise it is a copy that lacks changes: %s", to, fillGap(lowest)))
+		"delete that too, and give --after its last marker that they had, or the lowest of any part's. %sOtherwise it is a copy that lacks changes: %s", to, ifSound, fillGap(lowest)))
 }

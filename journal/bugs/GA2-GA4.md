@@ -8,7 +8,7 @@
 | GA3 | `--after` for the lowest part excused another's gap | Any `--after` turned the check off | Only one that reaches the part's own checkpoint does |
 | GA4 | Once a reader had deleted the copy's files, its note was believed over `--after`, and after a refusal | With no file, the note stood for the last marker | Without parts, `--after` counts and the note does not. A refusal lowers the note first |
 
-**Cost.** A reader that has left one old marker may have to delete it after a restore.
+**Cost.** A reader that has left one old marker may have to delete it after a restore. A sound folder whose sink had stopped between a checkpoint and its marker is refused too (GA8), since it looks like such a copy. The refusal names the `--after` with which it goes on. With parts, that skips what the lower ones have yet to send, so it is given only without them.
 
 **Tests.** `TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint` has GA4. GA2 and GA3 were shown only by the tester's cases.
 
