@@ -243,7 +243,11 @@ func (s *Subscription) watchHeld() error {
 	if l.watch == nil {
 		l.watchAfter = l.held.Before()
 		// The retention point waits at After, and older changes than these may yet come from the feed.
-		l.watch = s.follow(merge.Config{After: min(l.watchAfter, l.resolved), Contents: true, PreviousOf: l.held.AskOldest()})
+		after := min(l.watchAfter, s.feed.Resolved())
+		if !l.fresh.Empty() {
+			after = min(after, l.fresh.Before())
+		}
+		l.watch = s.follow(merge.Config{After: after, Contents: true, PreviousOf: l.held.AskOldest()})
 	}
 	for {
 		switch m, some, err := l.watch.Read(now); {
