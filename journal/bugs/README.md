@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 173 | See the [README](../../README.md#known-issues) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 176 | See the [README](../../README.md#known-issues) |
 
 ## The map
 
@@ -751,7 +751,10 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 
 - [CI4](CI4.md) A test expected an order among different keys
 - [CI5](CI5.md) Under TLS, a simulator's worker could leave before the run began
+- [GA2-GA4](GA2-GA4.md) More ways past the gap of a folder that was copied beside its sink
 - [GD1](GD1.md) A feed with previous values expired behind what it had set aside
+- [GD3](GD3.md) A feed that asked for rare resolved timestamps expired in a short outage
+- [GD4](GD4.md) A feed with previous values expires behind a question that waits (open)
 - [GF1](GF1.md) A feed with previous values expired while its store was down
 - [GF2](GF2.md) Beside a dead store, a healthy one's changes took 5 s
 - [GG2](GG2.md) Readers that dialled anew for each read starved all others
