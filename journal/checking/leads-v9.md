@@ -10,6 +10,11 @@ Models acting as testers read these in the code, and had no time to try them. No
 | Cordons | A merge that is already pending is neither cancelled nor awaited. Clocks that are set back during one stall it. An idle peer whose disk hangs counts as healthy |
 | Placement | A pending merge can remove one of `scatter`'s cuts. One planner can overwrite another's `--peers` |
 | Revocations | A replica that has one revocation, and not the next, tells a tenant's process of neither. The steps to a new authority cannot be repeated if they stop between their two moves |
+| Feeds | Thousands of quick splits and moves with borders of 15 KB left feeds 25 to 50 s behind at 512 MiB, with the server mostly idle. v0.8.0 was worse |
+| Kafka | On a real broker, another part's marker can precede a commit. If only that commit is lost, the advised `--after` would pass the change |
+| Tables | One of v0.8.0 that stands before its checkpoint gets a total without being counted. The first new sink alters `quarry_progress` with no lock timeout |
+| Folders | The first case of [GT2](../bugs/GT2.md) failed once in three runs after the note's last change, and was not traced |
+| Upgrades | The page has no step for a voter that dies for good in the midst of one, and no row for strict decoders of JSON or row-level security |
 | Tests | `TestAReplicaNamesADiskThatHangsWithinAnEvent`, `TestSlowServersGiveRightAnswers` and `TestOwnership` each failed once on an overloaded machine, and were not traced |
 
 These have been looked into.

@@ -7,7 +7,7 @@
 // The command fails if any other case passes, if a control does not, if a test gives no verdict, or if a case has no control
 // in its folder. A bug with a case has a bold ID in the README's known issues. When it is fixed, its case becomes an ordinary test.
 //
-// The cases under measured/ time the programs or weigh their memory, and need a quiet machine with 8 GiB to spare. So they
+// The cases under measured/ need the last release, PostgreSQL on the path, or a quiet machine with 8 GiB to spare. So they
 // run only if they are named, one at a time.
 package main
 
@@ -28,6 +28,9 @@ import (
 )
 
 const measured = "test/known/measured/"
+
+// buildLastRelease puts v0.8.0's program into the folder $0.
+const buildLastRelease = `mkdir "$0/old"; git archive 53a99d6f | tar -x -C "$0/old"; go build -C "$0/old" -buildvcs=false -o ../quarry-53a99d6f ./cmd/quarry`
 
 var caseName = regexp.MustCompile(`(?m)^func (Test([A-Z]{2}\d+[ab]?)_\w+)\(`)
 
@@ -84,6 +87,10 @@ func runMeasured(ctx context.Context, folders map[string]folder) error {
 	}
 	defer os.RemoveAll(programs)
 	said, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/node", "./examples/store", "./examples/raftstore").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, said)
+	}
+	said, err = exec.CommandContext(ctx, "sh", "-ec", buildLastRelease, programs).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, said)
 	}
