@@ -122,3 +122,14 @@ func TestRecordingTheMemberFileHoldsUpNoEvent(t *testing.T) {
 	<-reached
 	require.NotEqual(t, eventHangs, node.Status().Reason)
 }
+
+func TestAReplicaNamesAnEventThatHangsFromBeforeItRuns(t *testing.T) {
+	t.Parallel()
+	r, app := newReplica(t), &counter{}
+	node, err := open(r.config.withDefaults(), app, memdisk.New())
+	require.NoError(t, err)
+	node.mu.Lock()
+	defer node.mu.Unlock()
+	r.run(node, app)
+	eventually(t, node.DiskHangs)
+}

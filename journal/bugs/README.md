@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 177 | See the [README](../../README.md#known-issues) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 178 | See the [README](../../README.md#known-issues) |
 
 ## The map
 
@@ -751,6 +751,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 
 - [CI4](CI4.md) A test expected an order among different keys
 - [CI5](CI5.md) Under TLS, a simulator's worker could leave before the run began
+- [CI6](CI6.md) A disk that hung at the very start was never named
 - [GA2-GA4](GA2-GA4.md) More ways past the gap of a folder that was copied beside its sink
 - [GA6-GA9](GA6-GA9.md) Two faults that the last fixes of sinks brought
 - [GD1](GD1.md) A feed with previous values expired behind what it had set aside
