@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -73,7 +74,11 @@ type request struct {
 	store, cluster uint64
 	// hangUp ends the connection of a long one.
 	hangUp context.CancelFunc
+	// trip is nil unless its client asked for stamps.
+	trip *hops.Trip
 }
+
+func (r *request) Trip() *hops.Trip { return r.trip }
 
 // isLong reports whether a request would hold up those behind it on a shared connection.
 func isLong(length int) bool { return length > wire.WholeBatchBytes }
@@ -225,6 +230,9 @@ func (l *link) flush() {
 func (r *request) finish(body []byte, err error) {
 	if err != nil && r.op == wire.OpReport && errors.Is(err, refusal.Overloaded) {
 		r.session.conn.Refused(r.store, r.length)
+	}
+	if r.trip != nil && err == nil {
+		r.ticket.Stamps.Far = r.trip.Near
 	}
 	r.to.Reply(r.ticket, body, err)
 	r.session.open.Add(-1)

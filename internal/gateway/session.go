@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -104,6 +105,9 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 		l = l.turns.first()
 	}
 	r := &request{link: l, session: c, to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store, cluster: c.replica.cluster}
+	if ticket.Stamps != nil {
+		r.trip = new(hops.Trip)
+	}
 	if err := l.admit(r); err != nil {
 		c.server.overloads.Add(1)
 		r.finish(nil, err)

@@ -187,7 +187,7 @@ func (a *arrears) absorb(kept, later *queued) bool {
 	needless := later.tag
 	if later.standsFor(kept) {
 		later.Short = kept.Short
-		needless, kept.Report, kept.tag, kept.retried = kept.tag, later.Report, later.tag, later.retried
+		needless, kept.Report, kept.tag, kept.retried, kept.given = kept.tag, later.Report, later.tag, later.retried, later.given
 	} else if !kept.standsFor(later) {
 		return false
 	}

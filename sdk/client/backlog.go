@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -23,6 +25,8 @@ type queued struct {
 	retried bool
 	// replaced has the tags of the reports that it stands for, or is nil.
 	replaced *[]uint64
+	// given is when it came, by the clock of package hops, or 0 unless it is followed.
+	given time.Duration
 }
 
 // contents is the kinds of report that a message holds. Any that is sent in full counts as an announcement.

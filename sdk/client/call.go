@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -38,7 +39,11 @@ type call struct {
 	maybeDone  bool
 	// chased says that it was overdue, and has been followed by a copy or a ping.
 	chased bool
+	// trip is nil unless it is followed.
+	trip *hops.Trip
 }
+
+func (c *call) Trip() *hops.Trip { return c.trip }
 
 // message is one write on a connection.
 type message struct {

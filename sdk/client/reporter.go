@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -69,6 +70,8 @@ type Reporter struct {
 	leader   uint64
 	// due says that the backlog should go as soon as there is room.
 	due bool
+	// dueAt is when it last became so, by the clock of package hops.
+	dueAt time.Duration
 	// recovering holds the backlog back until the lane is ready again.
 	recovering bool
 	timer      *poll.Timer
@@ -123,7 +126,7 @@ func (r *Reporter) Close() {
 // are sent only if the map turns out not to hold that epoch. The error is ErrInvalid,
 // ErrOverloaded or ErrClosed, and then no answer follows.
 func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
-	entry := queued{Report: *report, tag: tag}
+	entry := queued{Report: *report, tag: tag, given: hops.Draw()}
 	entry.Short = false
 	if err := entry.Validate(); err != nil {
 		return refusal.Invalid.If(err)
@@ -182,16 +185,23 @@ func (r *Reporter) Flush() {
 		r.timing = false
 		r.timer.Stop()
 	}
-	r.due = true
+	r.fallDue()
 	r.mu.Unlock()
 	r.pump()
 }
 
 func (r *Reporter) expire() {
 	r.mu.Lock()
-	r.timing, r.due = false, true
+	r.timing = false
+	r.fallDue()
 	r.mu.Unlock()
 	r.pump()
+}
+
+func (r *Reporter) fallDue() {
+	if !r.due {
+		r.due, r.dueAt = true, hops.Now()
+	}
 }
 
 var errBacklogFull = refusal.Overloaded.Because("the reporter has its limit of reports waiting for answers")
@@ -255,7 +265,7 @@ func (r *Reporter) pump() {
 	}
 	for done := int32(1); done > 0; done = r.pumps.Add(-done) {
 		for f := r.nextFrame(); f != nil; f = r.nextFrame() {
-			f.call = &call{ctx: r.lane.life, op: wire.OpReport, body: f.encode(), done: f.answered}
+			f.call = &call{ctx: r.lane.life, op: wire.OpReport, body: f.encode(), done: f.answered, trip: f.trip}
 			r.lane.add(f.call)
 		}
 	}
@@ -378,6 +388,7 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	r.release()
 	r.removeFrame(f)
 	r.mu.Unlock()
+	f.tellPaths(answers)
 	if len(answers) > 0 && r.config.OnAnswers != nil {
 		r.config.OnAnswers(answers)
 	}

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -22,6 +24,9 @@ type frame struct {
 	// counts is how much it takes of maxFrames.
 	counts   int
 	contents contents
+	// trip is nil unless one of its reports is followed, and dueAt is then the Reporter's.
+	trip  *hops.Trip
+	dueAt time.Duration
 }
 
 // messagesWorth returns how many full messages these reports would make. Only a split or merge by itself can be longer than one.
@@ -147,9 +152,28 @@ func (f *frame) fill(r *Reporter, reports []queued, seen uint64, atRisk func(que
 	// Once the lock is released, others read them.
 	for i := range reports {
 		reports[i].Seen = seen
+		if reports[i].given != 0 && f.trip == nil {
+			f.trip, f.dueAt = new(hops.Trip), r.dueAt
+		}
 	}
 	f.reporter, f.reports = r, reports
 	f.counts, f.contents = messagesWorth(reports), contentsOf(len(reports), countFull(reports))
+}
+
+// tellPaths tells of those reports that are followed, and have their answers.
+func (f *frame) tellPaths(answers []Answer) {
+	if f.trip == nil || f.call.answeredOn == nil {
+		return
+	}
+	to, now := f.call.answeredOn.Target, hops.Now()
+	for i := range f.reports {
+		if q := &f.reports[i]; q.given != 0 && slices.ContainsFunc(answers, func(a Answer) bool { return a.Tag == q.tag }) {
+			hops.Tell(hops.Path{
+				Tag: q.tag, Given: q.given, Due: f.dueAt, Delivered: now, Resent: q.retried || !q.Short,
+				Replica: to.Address, Gateway: to.Gateway, Trip: *f.trip,
+			})
+		}
+	}
 }
 
 // recycle empties f and keeps it for another message, unless it is unusually large.

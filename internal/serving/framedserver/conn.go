@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -40,6 +41,8 @@ type Ticket struct {
 	weight int32
 	kind   uint8
 	op     wire.Op
+	// Stamps is nil unless the client asked for them.
+	Stamps *hops.Stamps
 }
 
 // Handler handles one connection's requests, one at a time.
@@ -79,6 +82,8 @@ type Conn struct {
 
 	mu  sync.Mutex
 	out *[]byte
+	// stamped has the place in out of each hops.Stamps.
+	stamped []int
 	// owed is the length of out, and aside says that the writeLoop will have it flushed. The loop reads them without mu, which
 	// is held during a write.
 	owed  atomic.Int64
@@ -245,6 +250,9 @@ func (c *Conn) handleNext(ctx context.Context, h Handler) error {
 	if ticket.kind != reads {
 		ticket.weight = int32(len(frame.Body) + WriteOverhead)
 	}
+	if frame.ID&hops.Stamped != 0 && frame.Op == wire.OpReport {
+		ticket.Stamps = &hops.Stamps{ID: frame.ID, Arrived: hops.Now()}
+	}
 	c.unanswered[ticket.kind].Add(int64(ticket.weight))
 	c.reports = c.reports || frame.Op == wire.OpReport && c.Writes
 	return h.Handle(ctx, frame, ticket)
@@ -258,12 +266,22 @@ func (c *Conn) Reply(ticket Ticket, body []byte, err error) {
 		c.LogIfDenied(ticket.op, err)
 	}
 	c.mu.Lock()
+	if ticket.Stamps != nil {
+		c.addStamps(ticket.Stamps)
+	}
 	c.out = buffers.Grow(c.out, wire.HeaderBytes+len(body))
 	*c.out = wire.AppendFrame(*c.out, ticket.ID, op, body)
 	c.owed.Store(int64(len(*c.out)))
 	c.mu.Unlock()
 	c.unanswered[ticket.kind].Add(-int64(ticket.weight))
 	c.answered.Raise()
+}
+
+func (c *Conn) addStamps(stamps *hops.Stamps) {
+	c.out = buffers.Grow(c.out, wire.HeaderBytes+hops.StampsBytes)
+	start := len(*c.out)
+	*c.out = wire.EndFrame(stamps.Append(wire.BeginFrame(*c.out, 0, wire.OpStamps)), start)
+	c.stamped = append(c.stamped, start+wire.HeaderBytes)
 }
 
 // Flush writes the answers that have been given, if any.
@@ -273,6 +291,10 @@ func (c *Conn) Flush() {
 	c.owed.Store(0)
 	c.aside.Store(false)
 	if c.out != nil {
+		for _, at := range c.stamped {
+			hops.SetLeft((*c.out)[at:], hops.Now())
+		}
+		c.stamped = c.stamped[:0]
 		_, _ = c.conn.Write(*c.out) // A failed write needs no handling: the next read fails too.
 		buffers.Put(c.out)
 		c.out = nil

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
@@ -42,6 +43,7 @@ type Notes struct {
 	answers   pages[answerNote]
 	abandoned []abandonNote
 	skipped   pages[skipNote]
+	paths     []hops.Path
 	// until is a time before which everything is in these notes or in earlier ones.
 	until time.Duration
 }
@@ -129,6 +131,13 @@ func (in *Inbox) Answered(count int, answer func(i int) Answer) {
 	}
 }
 
+// Followed notes what happened to a heartbeat that is being answered.
+func (in *Inbox) Followed(path hops.Path) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.notes.paths = append(in.notes.paths, path)
+}
+
 // Abandoned notes that a store has stopped, so that its open reports may get no answer.
 func (in *Inbox) Abandoned(store uint64) {
 	in.mu.Lock()
@@ -148,7 +157,7 @@ func (in *Inbox) Take(spare *Notes) *Notes {
 func (in *Inbox) Hold(spare *Notes) *Notes {
 	fresh := new(Notes)
 	if spare != nil {
-		*fresh = Notes{sendings: spare.sendings.emptied(), sent: spare.sent.emptied(), answers: spare.answers.emptied()}
+		*fresh = Notes{sendings: spare.sendings.emptied(), sent: spare.sent.emptied(), answers: spare.answers.emptied(), paths: spare.paths[:0]}
 		// Buffers that grew for a burst are let go.
 		if len(spare.keys) >= cap(spare.keys)/8 {
 			fresh.keys, fresh.peers = spare.keys[:0], spare.peers[:0]

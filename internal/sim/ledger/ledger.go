@@ -36,6 +36,7 @@ type Ledger struct {
 	changed, ending map[int32]struct{}
 	marks           []truth.Mark
 	sheet           *measure.Sheet
+	skews           measure.Skews
 	until           time.Duration
 	// reserved is the room for reports that is never given back.
 	reserved int
@@ -111,7 +112,7 @@ func New(keys *keyspace.Map) *Ledger { return Adopt(keys, State{}) }
 // Adopt returns a ledger that goes on from another's state.
 func Adopt(keys *keyspace.Map, state State) *Ledger {
 	l := &Ledger{
-		State: state, keys: keys, sheet: measure.NewSheet(),
+		State: state, keys: keys, sheet: measure.NewSheet(), skews: measure.Skews{},
 		index: map[uint64]int32{}, changed: map[int32]struct{}{}, ending: map[int32]struct{}{},
 	}
 	if l.Stories == nil {
@@ -146,6 +147,9 @@ func (l *Ledger) Enter(n *Notes) {
 	l.heartbeats, l.notices = l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
 	for i := range n.answers.count {
 		l.enterAnswers(n.answers.at(i))
+	}
+	for i := range n.paths {
+		l.enterPath(&n.paths[i])
 	}
 	for i := range n.skipped.count {
 		note := n.skipped.at(i)

@@ -139,6 +139,8 @@ type Sheet struct {
 	Counts   map[Counter]uint64
 	Examples map[Counter][]string
 	Stalls   []Stall
+	// Hops has a sample of the judged heartbeats.
+	Hops Bands
 }
 
 // Stall is a moment at which live subscribers were seconds behind, rightly or not.
@@ -154,7 +156,7 @@ type Stall struct {
 
 // NewSheet returns an empty sheet.
 func NewSheet() *Sheet {
-	return &Sheet{Waits: map[Metric]Series{}, Counts: map[Counter]uint64{}, Examples: map[Counter][]string{}}
+	return &Sheet{Waits: map[Metric]Series{}, Counts: map[Counter]uint64{}, Examples: map[Counter][]string{}, Hops: Bands{}}
 }
 
 // Series returns a metric's series, to read or to record in.
@@ -184,6 +186,7 @@ func (s *Sheet) Merge(other *Sheet) {
 	for counter, count := range other.Counts {
 		s.Counts[counter] += count
 	}
+	s.Hops.Merge(other.Hops)
 	s.Stalls = append(s.Stalls, other.Stalls...)
 	for counter, examples := range other.Examples {
 		room := maxExamples - len(s.Examples[counter])

@@ -78,6 +78,7 @@ func (r *Run) Report() *Report {
 	}
 	report.Stages = stagesOf(r.StrainBySecond)
 	report.Setup, report.Path, report.Workers = list(r.Setup), r.path(), compareWorkers(r.Processes)
+	report.Hops = hopsOf(r.Sheet.Hops)
 	r.addLoad(report)
 	report.Notes = append(slices.Clip(report.Notes), lateTakeovers(report.Events)...)
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {

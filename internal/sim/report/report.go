@@ -45,6 +45,8 @@ type Report struct {
 	Setup   []Phase                   `json:"setup"`
 	Path    []Leg                     `json:"path"`
 	Workers map[measure.Metric]Spread `json:"workers"`
+	// Hops divides the heartbeats' waits among the places where they were spent. It is empty over gRPC, and with servers of before v0.9.0.
+	Hops []Hop `json:"hops"`
 	// Stages are the leader's, by name.
 	Stages map[string]Stage `json:"stages"`
 	// StolenCoreS is how long the host withheld the cores of the replicas' machines during the load, added up.

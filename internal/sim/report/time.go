@@ -142,6 +142,7 @@ func (r *Report) writeTime(w io.Writer) {
 	for _, leg := range r.Path {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s %s\n", leg.Name, Figure(leg.P50MS), Figure(leg.P99MS), Figure(float64(leg.Count)), leg.Of)
 	}
+	r.writeHops(w)
 	fmt.Fprintln(w, "\nAMONG PROCESSES\tOF\tMEDIAN\t90TH\tWORST\tWHICH")
 	spread := func(name string, s Spread) {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\n", name, s.Of, Figure(s.Median), Figure(s.P90), Figure(s.Worst), s.Who)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
@@ -68,6 +69,7 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	debug.SetGCPercent(hostGCPercent(h.workload))
 	hugepages.ForHeap(h.keys.OnHost(h.config.Index) * hostBytesPerRegion)
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
+	hops.Watch(h.inbox.Followed)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -79,6 +80,8 @@ type Conn struct {
 	out     []byte
 	nextID  uint32
 	pending map[uint32]Exchange
+	// unwritten are the trips of the requests in out that are followed.
+	unwritten []*hops.Trip
 	// arrivedBy is when the last long request, longID, has had its time to reach the server. Its answer clears it.
 	arrivedBy time.Time
 	longID    uint32
@@ -166,6 +169,9 @@ func (c *Conn) Receiving() bool {
 func (c *Conn) deliver(frames []wire.Frame, waiting []Exchange) []Exchange {
 	c.mu.Lock()
 	for _, frame := range frames {
+		if frame.Op == wire.OpStamps {
+			c.noteStamps(hops.DecodeStamps(frame.Body))
+		}
 		waiting = append(waiting, c.pending[frame.ID])
 		delete(c.pending, frame.ID)
 		if frame.ID == c.longID {
@@ -192,15 +198,32 @@ func (c *Conn) deliver(frames []wire.Frame, waiting []Exchange) []Exchange {
 	return waiting
 }
 
+func tripOf(e Exchange) *hops.Trip {
+	if carrier, ok := e.(hops.Carrier); ok {
+		return carrier.Trip()
+	}
+	return nil
+}
+
+func (c *Conn) noteStamps(stamps hops.Stamps) {
+	if trip := tripOf(c.pending[stamps.ID]); trip != nil {
+		trip.Near.Arrived, trip.Near.Left, trip.Near.Returned, trip.Far = stamps.Arrived, stamps.Left, hops.Now(), stamps.Far
+	}
+}
+
 // Queue copies a request, for Flush to write, and returns the number of the message that it will be in.
 // If the connection has failed it returns why, and e hears nothing.
 func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) (message uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.err == nil {
+		var stamped uint32
+		if trip := tripOf(e); trip != nil {
+			stamped, c.unwritten = hops.Stamped, append(c.unwritten, trip)
+		}
 		// IDs wrap within a day, and a watch can wait for longer. No request has ID 0.
-		for c.nextID++; c.nextID == 0 || c.pending[c.nextID] != nil; {
-			c.nextID++
+		for taken := true; taken; taken = c.nextID == 0 || c.pending[c.nextID] != nil {
+			c.nextID = (c.nextID+1)%hops.Stamped | stamped
 		}
 		c.pending[c.nextID], c.out = e, wire.AppendFrame(c.out, c.nextID, op, body)
 		if len(body) > wire.WholeBatchBytes {
@@ -249,6 +272,10 @@ func (c *Conn) Flush() {
 func (c *Conn) write() {
 	if c.socket != nil && !c.held && len(c.out) > 0 {
 		c.writes.Add(1)
+		for _, trip := range c.unwritten {
+			trip.Near.Sent = hops.Now()
+		}
+		c.unwritten = slices.Delete(c.unwritten, 0, len(c.unwritten))
 		_, _ = c.socket.Write(c.out) // A failed write needs no handling: the next read fails too.
 		c.out = wire.Recycle(c.out)
 	}

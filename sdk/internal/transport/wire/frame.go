@@ -51,6 +51,7 @@ const (
 	OpFeedServers           // empty; a protobuf ListFeedServersResponse
 	OpRevocations           // a protobuf ListRevocationsRequest; its response
 	OpReportStore           // a protobuf ReportStoreRequest; a log position, and then its response. From ReportStoreVersion
+	OpStamps                // none; hops.Stamps, before the answer to a request that asked for them
 )
 
 // ReportStoreVersion is the newest cluster version of the first replicas that take OpReportStore.
