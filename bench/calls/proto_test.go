@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -104,6 +105,10 @@ func (f *fixture) protoCalls() (calls []call) {
 			func(a *quarryv1.LookupResponse) uint64 { return sum(a.GetSpans(), spanID) })...)
 		add(both(f, f.leader, route{fmt.Sprint("Scan/", n), "MapService/Scan", "/v1/scan", &quarryv1.ScanRequest{Limit: uint32(n)}}, f.keys.ID(0),
 			func(a *quarryv1.ScanResponse) uint64 { return sum(a.GetSpans()[:min(1, len(a.GetSpans()))], spanID) })...)
+		if n > 1 {
+			add(f.unparsed("Lookup/16384", "/v1/lookup", request, func(regions int) bool { return regions == n }),
+				f.unparsed("Scan/16384", "/v1/scan", &quarryv1.ScanRequest{Limit: uint32(n)}, func(regions int) bool { return regions >= min(f.regions, n/4) }))
+		}
 	}
 	for _, n := range []uint32{2, region.MaxParts} {
 		add(both(f, f.leader, route{fmt.Sprint("Cut/", n), "MapService/Cut", "/v1/cut", &quarryv1.CutRequest{Parts: n}}, f.bytes,
@@ -143,7 +148,23 @@ func (f *fixture) protoCalls() (calls []call) {
 		}))
 	}
 	add(timed("http/Watch/all", func() error { return f.ask(f.leader, "/v1/watch", nil, f.readWatch) }))
+	add(f.unparsed("Watch/all", "/v1/watch", nil, func(regions int) bool { return regions == f.regions }))
 	return append(calls, f.streams()...)
+}
+
+// unparsed is a call over HTTP that only counts the regions in its answer, since parsing those takes longer than the server does.
+// It reads a watch up to the first position.
+func (f *fixture) unparsed(name, path string, request proto.Message, right func(regions int) bool) call {
+	return timed("http-unparsed/"+name, func() error {
+		return f.ask(f.leader, path, request, func(body io.Reader) error {
+			lines, regions := bufio.NewScanner(body), 0
+			lines.Buffer(nil, 4*region.MaxMessageBytes)
+			for more := true; more && lines.Scan(); more = bytes.Contains(lines.Bytes(), []byte(`"position":"0"`)) {
+				regions += bytes.Count(lines.Bytes(), []byte("confVer"))
+			}
+			return same(right(regions), true, lines.Err())
+		})
+	})
 }
 
 func (f *fixture) query(i int) *quarryv1.Query {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -12,24 +11,32 @@ import (
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/serving/budget"
 )
 
-// jsonGrowth is about how much more memory an answer takes once it is decoded and made JSON.
-const jsonGrowth = 12
+// jsonGrowth is the most memory that a long answer usually takes for each of its bytes, together with its JSON.
+const jsonGrowth = 9
 
 // Local returns a connection that runs this replica's operations within the process, for its HTTP
 // port. The context of each call must come from Budget's Join and name the caller, as
 // security.WithCaller does. It must end once the answer has been written. Long requests must have been admitted.
-func (s *Server) Local() grpc.ClientConnInterface { return localConn{s} }
+func (s *Server) Local() grpc.ClientConnInterface { return localConn{server: s} }
+
+// Undecoded is Local for a caller that only passes answers on. Each is left as it was encoded, in its message's unknown
+// fields, and lasts until the next is asked for.
+func (s *Server) Undecoded() grpc.ClientConnInterface { return localConn{server: s, undecoded: true} }
 
 // Budget returns the budget that every connection to this replica must join.
 func (s *Server) Budget() *budget.Budget { return s.reads.Budget }
 
-type localConn struct{ server *Server }
+type localConn struct {
+	server    *Server
+	undecoded bool
+}
 
 func (l localConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
 	stream, err := l.NewStream(ctx, nil, method)
@@ -49,7 +56,7 @@ func (l localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 	}
 	headers, _ := metadata.FromOutgoingContext(ctx)
 	return &localExchange{
-		caller: l.server.newCaller(ctx, reading.OverHTTP, budget.ClientOf(ctx)), op: op,
+		caller: l.server.newCaller(ctx, reading.OverHTTP, budget.ClientOf(ctx)), op: op, undecoded: l.undecoded,
 		ctx: metadata.NewIncomingContext(ctx, headers), asks: wake.NewSignal(), answers: make(chan []byte),
 	}, nil
 }
@@ -59,6 +66,7 @@ type localExchange struct {
 	caller
 	ctx           context.Context
 	op            *operation
+	undecoded     bool
 	request, kept []byte
 	// asks says that the caller wants another answer, and so has written the one before. err is set before
 	// answers is closed.
@@ -73,7 +81,7 @@ func (x *localExchange) next() (int, error) { return len(x.request), nil }
 func (x *localExchange) receive(int) ([]byte, func(), error) { return x.request, func() {}, nil }
 
 func (x *localExchange) Keep(answer []byte) {
-	x.kept = slices.Clone(answer)
+	x.kept = append(wire.Recycle(x.kept), answer...)
 	x.Client.Owe(jsonGrowth * len(answer))
 }
 
@@ -110,6 +118,10 @@ func (x *localExchange) RecvMsg(response any) error {
 	answer, x.answered = <-x.answers
 	if !x.answered {
 		return cmp.Or(x.err, io.EOF)
+	}
+	if x.undecoded {
+		response.(proto.Message).ProtoReflect().SetUnknown(answer)
+		return nil
 	}
 	return proto.Unmarshal(answer, response.(proto.Message))
 }

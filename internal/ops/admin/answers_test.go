@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,10 +31,35 @@ func TestEveryMessagesJSONIsTheLibrarys(t *testing.T) {
 			fill(random, message, 4)
 			want, err := library.Marshal(message.Interface())
 			require.NoError(t, err)
-			require.JSONEq(t, string(want), string(appendMessage(nil, message)), kind.Descriptor().FullName())
+			got, err := jsonFormat.Marshal(message.Interface())
+			require.NoError(t, err)
+			require.JSONEq(t, string(want), string(got), kind.Descriptor().FullName())
 		}
 	}
 	require.Greater(t, kinds, 100)
+}
+
+// A watch sends removals among regions, and its position after both. Encoded messages that are joined join their lists.
+func TestAnUndecodedAnswerIsMadeJSONInTheOrderOfItsFieldsAndLeavesNoGarbage(t *testing.T) {
+	var encoded []byte
+	for i := range uint64(500) {
+		for _, part := range []*quarryv1.WatchResponse{{Regions: []*quarryv1.Region{{Id: i, Peers: []uint64{1, i}}}}, {Removed: []uint64{i}}} {
+			encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, part)
+		}
+	}
+	const removed, position = 3 << 3, 1 << 3
+	encoded = append(encoded, removed, 7, position, 9)
+	decoded, undecoded, to := new(quarryv1.WatchResponse), new(quarryv1.WatchResponse), new(output)
+	require.NoError(t, proto.Unmarshal(encoded, decoded))
+	undecoded.ProtoReflect().SetUnknown(encoded)
+	want, err := library.Marshal(decoded)
+	require.NoError(t, err)
+
+	var got []byte
+	allocations := testing.AllocsPerRun(10, func() { got, err = jsonFormat.Marshal(map[string]any{"result": answer{undecoded, to}}) })
+	require.NoError(t, err)
+	require.Equal(t, `{"result":`+strings.ReplaceAll(string(want), " ", "")+"}", string(got))
+	require.Less(t, allocations, 50.0)
 }
 
 func pick[T any](random *rand.Rand, from ...T) protoreflect.Value {
@@ -101,15 +127,21 @@ func BenchmarkAnswer(b *testing.B) {
 		})
 		stores.Stores = append(stores.Stores, &quarryv1.Store{Id: i, Address: "store-123.example:7600", Labels: map[string]string{"zone": "west-1"}})
 	}
-	for name, answer := range map[string]*quarryv1.WatchResponse{"regions": regions, "stores": stores} {
-		encoded, err := proto.Marshal(answer)
+	for name, response := range map[string]*quarryv1.WatchResponse{"regions": regions, "stores": stores} {
+		encoded, err := proto.Marshal(response)
 		require.NoError(b, err)
-		for way, encode := range map[string]func(any) ([]byte, error){"library": jsonFormat.JSONPb.Marshal, "own": jsonFormat.Marshal} {
+		decoded, undecoded, to := new(quarryv1.WatchResponse), new(quarryv1.WatchResponse), new(output)
+		undecoded.ProtoReflect().SetUnknown(encoded)
+		for way, encode := range map[string]func() ([]byte, error){
+			"library": func() ([]byte, error) {
+				require.NoError(b, proto.Unmarshal(encoded, decoded))
+				return library.Marshal(decoded)
+			},
+			"own": func() ([]byte, error) { return jsonFormat.Marshal(answer{undecoded, to}) },
+		} {
 			b.Run(name+"/"+way, func(b *testing.B) {
 				for b.Loop() {
-					decoded := new(quarryv1.WatchResponse)
-					require.NoError(b, proto.Unmarshal(encoded, decoded))
-					_, err := encode(decoded)
+					_, err := encode()
 					require.NoError(b, err)
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(encoded)), "ns/byte")

@@ -31,13 +31,15 @@ func newJSONRoutes() (mux *runtime.ServeMux) {
 			if err := misplaced(r); err != nil {
 				runtime.HTTPError(r.Context(), mux, jsonFormat, w, r, err)
 			} else {
-				next(w, r.WithContext(context.WithValue(r.Context(), queryKey{}, r.URL.RawQuery)), path)
+				to := new(output)
+				defer to.free()
+				next(w, r.WithContext(context.WithValue(context.WithValue(r.Context(), outputKey{}, to), queryKey{}, r.URL.RawQuery)), path)
 			}
 		}
 	}
 	return runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonFormat), runtime.SetQueryParameterParser(&strictQuery{}),
-		runtime.WithMiddlewares(inPlace), runtime.WithForwardResponseOption(refuseUnreadQuery),
+		runtime.WithMiddlewares(inPlace), runtime.WithForwardResponseOption(refuseUnreadQuery), runtime.WithForwardResponseRewriter(withOutput),
 		// Otherwise a POST is taken for a GET where there is only that, and its body for a form.
 		runtime.WithDisablePathLengthFallback())
 }
@@ -73,8 +75,6 @@ func refuseUnreadQuery(ctx context.Context, _ http.ResponseWriter, _ proto.Messa
 	return nil
 }
 
-const apiPackage = "quarry.v1"
-
 var jsonFormat = jsonCodec{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}}
 
 type jsonCodec struct{ *runtime.JSONPb }
@@ -82,21 +82,6 @@ type jsonCodec struct{ *runtime.JSONPb }
 func (b jsonCodec) NewDecoder(r io.Reader) runtime.Decoder {
 	return b.JSONPb.NewDecoder(withoutBOM(r))
 }
-
-// Marshal leaves only errors to the library.
-func (b jsonCodec) Marshal(v any) ([]byte, error) {
-	chunk, _ := v.(map[string]any)
-	if result, streamed := chunk["result"].(proto.Message); streamed {
-		return append(appendMessage(append(bufferFor(result), `{"result":`...), result.ProtoReflect()), '}'), nil
-	}
-	if answer, ok := v.(proto.Message); ok && answer.ProtoReflect().Descriptor().ParentFile().Package() == apiPackage {
-		return appendMessage(bufferFor(answer), answer.ProtoReflect()), nil
-	}
-	return b.JSONPb.Marshal(v)
-}
-
-// bufferFor has room for most messages' JSON, since growing it would be a third of the work.
-func bufferFor(message proto.Message) []byte { return make([]byte, 0, 64+4*proto.Size(message)) }
 
 func withoutBOM(r io.Reader) io.Reader {
 	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))

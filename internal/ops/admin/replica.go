@@ -59,12 +59,13 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 	s.handleReset()
 	s.pointToFeedServers()
 	s.handle("/", security.OpBrowse, dashboard.Handler())
+	undecoded := local.Undecoded()
 	return s, errors.Join(
-		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(s.self)),
-		routes.RegisterMapServiceHandlerClient(ctx, s.json, quarryv1.NewMapServiceClient(s.self)),
-		routes.RegisterStoreServiceHandlerClient(ctx, s.json, quarryv1.NewStoreServiceClient(s.self)),
+		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(undecoded)),
+		routes.RegisterMapServiceHandlerClient(ctx, s.json, quarryv1.NewMapServiceClient(undecoded)),
+		routes.RegisterStoreServiceHandlerClient(ctx, s.json, quarryv1.NewStoreServiceClient(undecoded)),
 		routes.RegisterMonitorServiceHandlerClient(ctx, s.json, leadersView{cluster}),
-		routes.RegisterFeedRegistryServiceHandlerClient(ctx, s.json, quarryv1.NewFeedRegistryServiceClient(s.self)),
+		routes.RegisterFeedRegistryServiceHandlerClient(ctx, s.json, quarryv1.NewFeedRegistryServiceClient(undecoded)),
 	)
 }
 

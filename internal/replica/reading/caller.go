@@ -25,7 +25,7 @@ var (
 	OverFrames = &Transport{codec: compactCodec{}}
 	OverGRPC   = &Transport{codec: protobufCodec{}, perRead: 120 * time.Microsecond, perByte: 3}
 	OverStream = &Transport{codec: protobufCodec{}, perRead: 50 * time.Microsecond, perByte: 3}
-	OverHTTP   = &Transport{codec: protobufCodec{}, perRead: 300 * time.Microsecond, perByte: 40}
+	OverHTTP   = &Transport{codec: protobufCodec{}, perRead: 300 * time.Microsecond, perByte: 15}
 )
 
 // sharedWrites is about how many answers share a write when a stream's requests come together.

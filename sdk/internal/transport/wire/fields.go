@@ -31,8 +31,8 @@ func (f *Fields) Next() bool {
 	if n > 0 {
 		f.rest, f.Tag = f.rest[n:], protowire.EncodeTag(number, kind)
 		switch kind {
-		case protowire.VarintType:
-			f.Number, n = protowire.ConsumeVarint(f.rest)
+		case protowire.VarintType, protowire.Fixed64Type, protowire.Fixed32Type:
+			f.Number, n = ConsumeNumber(kind, f.rest)
 		case protowire.BytesType:
 			f.Bytes, n = protowire.ConsumeBytes(f.rest)
 		default:
@@ -45,6 +45,19 @@ func (f *Fields) Next() bool {
 	}
 	f.rest = f.rest[n:]
 	return true
+}
+
+// ConsumeNumber reads a number of any of the three types. As in package protowire, the length is negative if there is none.
+func ConsumeNumber(kind protowire.Type, from []byte) (number uint64, length int) {
+	switch kind {
+	case protowire.Fixed64Type:
+		return protowire.ConsumeFixed64(from)
+	case protowire.Fixed32Type:
+		bits, length := protowire.ConsumeFixed32(from)
+		return uint64(bits), length
+	default:
+		return protowire.ConsumeVarint(from)
+	}
 }
 
 // Enter returns the fields of the current one, which must be given to Leave.
