@@ -10,7 +10,7 @@ import (
 )
 
 // One read batch is unanswered at a time. The next begins with its answer, or after readOverlap if that is sooner.
-const readOverlap = time.Millisecond
+const readOverlap = 500 * time.Microsecond
 
 // FewAnswers take about as long to write as waking a thread does. More than those get a goroutine.
 const FewAnswers = 6

@@ -21,3 +21,10 @@ func TestSmallEntriesAreSpreadOverASlowCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitAcrossANetworkLengthensNoPause(t *testing.T) {
+	const commit = 4 * time.Millisecond
+	for ahead := range int(commit/proposeInterval) + 1 {
+		require.Equal(t, proposeInterval, pauseAfter(100, ahead))
+	}
+}
