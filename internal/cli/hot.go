@@ -101,7 +101,6 @@ func printHottest(ctx context.Context, env *Env, c *client.Client, keys region.R
 		}
 		for i, r := range some {
 			// It may have been merged away since its store reported.
-			// And replicas of the last release list the regions of every range.
 			if !spans[i].IsGap() && spans[i].Range.Overlaps(keys) {
 				rows = append(rows, hotRow{r, spans[i].Range})
 			}

@@ -62,9 +62,6 @@ func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quar
 	if request.Caller, err = security.PeerOf(ctx).OwnerName(); err != nil {
 		return nil, err
 	}
-	if given := request.GetSubscription(); (len(given.GetRanges()) > 0 || given.GetPreviousValues()) && s.state.Version() < state.Version8 {
-		return nil, wire.ErrScopeTooNew
-	}
 	if id := request.GetClusterId(); id != 0 && id != s.node.ClusterID() {
 		return nil, refusal.Invalid.Because("the checkpoint is from cluster %d, and this is %d", id, s.node.ClusterID())
 	}
@@ -107,8 +104,6 @@ func (s feedRegistryService) DropSubscription(ctx context.Context, request *quar
 	var err error
 	if request.Caller, err = caller.OwnerName(); err != nil {
 		return nil, err
-	} else if request.GetCaller() != "" && s.state.Version() < state.Version8 {
-		return nil, refusal.Denied.Because("only an administrator can drop a subscription until every replica has been upgraded")
 	} else if caller.Limits == nil {
 		request.Within = nil
 	}

@@ -46,19 +46,6 @@ func (c *Client) Version(ctx context.Context) (uint32, error) {
 	return status.GetClusterVersion(), err
 }
 
-// isUpgraded says whether the cluster version of this release is in force.
-func (c *Client) isUpgraded(ctx context.Context) (bool, error) {
-	const version = 8
-	inForce, err := c.Version(ctx)
-	if err == nil && inForce <= 1 {
-		// A new cluster has no version until its first write.
-		if _, err = c.anonymousTimestamp(ctx); err == nil {
-			inForce, err = c.Version(ctx)
-		}
-	}
-	return inForce >= version, err
-}
-
 func servingStatus(replica clusterClient, ctx context.Context, request *quarryv1.StatusRequest, options ...grpc.CallOption) (*quarryv1.StatusResponse, error) { //nolint:revive // It has the shape of a method.
 	status, err := replica.Status(ctx, request, options...)
 	if err == nil && !status.GetServing() {

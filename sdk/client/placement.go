@@ -46,14 +46,6 @@ func (c *Client) saveRule(ctx context.Context, rule *placement.Rule, allowUnmet 
 	if err := rule.Validate(); err != nil {
 		return refusal.Invalid.If(err)
 	}
-	if len(rule.SplitAfter) > 0 || rule.MaxBytes != 0 || rule.IsDefault() {
-		// A leader of an earlier release would save the rule without these, or let the default one stand in the way of others.
-		if upgraded, err := c.isUpgraded(ctx); err != nil {
-			return err
-		} else if !upgraded {
-			return refusal.Invalid.Because(`tenants, quotas and the default rule need every replica to run the new version of Quarry: "quarry status" shows which do not`)
-		}
-	}
 	request := &quarryv1.SaveRuleRequest{Rule: wire.RuleToProto(rule), AllowUnmet: allowUnmet}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.SaveRule, request)
 	return err

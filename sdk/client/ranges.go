@@ -1,12 +1,9 @@
 package client
 
 import (
-	"context"
-
 	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -50,17 +47,3 @@ func (s *Subscription) narrow() (err error) {
 	return err
 }
 
-// tidy prepares a named subscription for a save. It refuses to create one of which an earlier replica would keep only the range.
-func (c *Client) tidy(ctx context.Context, s *NamedSubscription, exists bool) (err error) {
-	if len(s.Ranges) > 0 {
-		s.Range, s.Ranges, err = tidyRanges(s.Range, s.Ranges)
-	}
-	if err != nil || exists || s.Ranges == nil && !s.PreviousValues {
-		return err
-	}
-	upgraded, err := c.isUpgraded(ctx)
-	if err == nil && !upgraded {
-		return wire.ErrScopeTooNew
-	}
-	return err
-}

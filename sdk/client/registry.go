@@ -174,8 +174,12 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	if s.TTL != 0 && s.TTL.Milliseconds() == 0 {
 		return NamedSubscription{}, refusal.Invalid.Because("a subscription's TTL is at least a second, not %v", s.TTL)
 	}
-	if err := c.tidy(ctx, &s, request.GetMustExist()); err != nil {
-		return NamedSubscription{}, err
+	if len(s.Ranges) > 0 {
+		var err error
+		s.Range, s.Ranges, err = tidyRanges(s.Range, s.Ranges)
+		if err != nil {
+			return NamedSubscription{}, err
+		}
 	}
 	if s.anothers != 0 && s.Destination == s.anothers {
 		// An answer that is saved as it came would pass for that destination's own subscriber.

@@ -31,10 +31,6 @@ func (c *Client) CheckRoom(ctx context.Context, order *Order, versions func(yiel
 		return err
 	}
 	_, err = throughOutages(ctx, func() (*quarryv1.ReserveRoomResponse, error) {
-		// Repairs do not wait for the end of an upgrade.
-		if upgraded, err := c.isUpgraded(ctx); !upgraded {
-			return nil, err
-		}
 		return unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReserveRoom, request)
 	})
 	return err

@@ -79,8 +79,6 @@ type PlanSummary struct {
 	// Choice, unless it is empty, describes the copies among which Prefer must pick.
 	Choice string
 	id     uint64
-	// heedsPrefer is false from a leader of v0.7.0.
-	heedsPrefer bool
 }
 
 // StuckKeys are served by nobody, though Store has a copy.
@@ -115,7 +113,6 @@ func summaryFromProto(p *quarryv1.PlanSummary) *PlanSummary {
 		return nil
 	}
 	summary := &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), Stuck: int(p.GetStuck()), Choice: p.GetChoice(), id: p.GetId()}
-	summary.heedsPrefer = p.GetHeedsPreferred()
 	for _, lost := range p.GetFirstLost() {
 		summary.FirstLost = append(summary.FirstLost, LostKeys{wire.RangeFromProto(lost.GetRange()), lost.GetStore(), lost.GetFromSpare(), lost.GetContested()})
 	}
@@ -171,8 +168,6 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		case status.Plan == nil:
 		case status.Plan.Lost > 0 && !config.GiveUpKeys:
 			return ErrKeysLost
-		case len(config.Prefer) > 0 && !status.Plan.heedsPrefer:
-			return fmt.Errorf("%w: the leader runs an older release, which would pick among copies by itself: upgrade the replicas first", ErrInvalid)
 		default:
 			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, Unrelated: config.Unrelated}
 			for _, preferred := range config.Prefer {

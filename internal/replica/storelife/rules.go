@@ -89,9 +89,6 @@ func CheckRule(m *state.Machine, request *quarryv1.SaveRuleRequest) error {
 	staying := stayingStores(m)
 	rule, saved := wire.RuleFromProto(request.GetRule()), Rules(m)
 	others := slices.DeleteFunc(slices.Clone(saved), func(other placement.Rule) bool { return other.Name == rule.Name })
-	if (len(rule.SplitAfter) > 0 || rule.MaxBytes != 0) && m.Version() < state.Version8 {
-		return refusal.Invalid.Because(`tenants and quotas need every replica to run the new version of Quarry: "quarry status" shows which do not`)
-	}
 	if rule.Peers > 1 && !request.GetAllowUnmet() && keepOneCopy(m) {
 		return refusal.Invalid.Because("the stores keep one copy of each region, so a rule of %d peers cannot be met: leave out --peers", rule.Peers)
 	}

@@ -23,8 +23,6 @@ var (
 	ErrElsewhere = refusal.Unavailable.Because("this feed server does not capture these keys")
 	// ErrNoPass answers one that asks_pass.
 	ErrNoPass = refusal.Overloaded.Because("enough of this feed server's subscribers are trying others")
-	// ErrFullLink answers a probe, on a server of v0.7.0.
-	ErrFullLink = refusal.Overloaded.Because("this feed server's network is full")
 	// ErrShortLog answers one that is unless_history.
 	ErrShortLog = refusal.NotReady.Because("this feed server's log does not reach back that far")
 )

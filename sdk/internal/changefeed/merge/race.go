@@ -308,8 +308,8 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 	// A heavy feed may never be up to date while one server gathers it, nor may that server's probes come on time.
 	h, urgent := &f.homing, f.weight.heavy && f.pieces[0].gathers
 	calm = calm || urgent
-	resolved, at, err := h.probes.answer()
-	shown := resolved != 0 && (urgent || !f.isOld(resolved, f.pieces[0], at)) || urgent && errors.Is(err, ErrFullLink)
+	resolved, at, _ := h.probes.answer()
+	shown := resolved != 0 && (urgent || !f.isOld(resolved, f.pieces[0], at))
 	if shown && calm && f.inParts == nil {
 		h.probes.close()
 		why := whyHome

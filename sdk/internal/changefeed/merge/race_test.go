@@ -152,7 +152,7 @@ func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
 		"its server has resolved what it got": {congested{lag: long}, false},
 		"the rival is far behind too":         {congested{lag: long, serverLag: long, rivalLag: long - time.Second}, false},
 		"the rival is late, but much less so": {congested{lag: long, serverLag: long, rivalLag: long * 2 / 5}, true},
-		"its server's link is full":           {congested{lag: long, refusal: ErrFullLink}, true},
+		"its server's link is full":           {congested{lag: long, refusal: refusal.Overloaded.Because("full")}, true},
 		"it would expire":                     {congested{lag: long, refusal: refusal.Expired.Because("too old")}, false},
 		"it would expire at the rival":        {congested{lag: long, serverLag: long, rivalsKeep: long - time.Second}, false},
 		"its server has the only log":         {congested{lag: long, changeLag: long, refusal: ErrElsewhere}, false},
@@ -183,8 +183,6 @@ func TestAFeedWithABacklogWaitsForAServerThatIsOnlyALittleLater(t *testing.T) {
 }
 
 func TestAHeavyFeedGoesToTheShardsThoughAllAreLate(t *testing.T) {
-	for _, answer := range []error{nil, ErrFullLink} {
-		c := &congested{lag: 10 * time.Second, serverLag: 5 * time.Second, rivalLag: 5 * time.Second, refusal: answer, noPass: ErrNoPass}
-		require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
-	}
+	c := &congested{lag: 10 * time.Second, serverLag: 5 * time.Second, rivalLag: 5 * time.Second, noPass: ErrNoPass}
+	require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
 }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -71,7 +70,3 @@ func KeysOf(s *quarryv1.Subscription) (keys []region.Range) {
 	}
 	return keys
 }
-
-// ErrScopeTooNew refuses a named subscription of which a replica would keep only the range.
-var ErrScopeTooNew = refusal.NotReady.Because(`a subscription with several ranges or previous values needs every replica to run the new version of Quarry: ` +
-	`"quarry status" shows which do not`)
