@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
@@ -37,7 +38,19 @@ const usualEndpoints = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
 // endpointFlags are for commands that talk to a running cluster.
 type endpointFlags struct {
-	Endpoints []string `placeholder:"HOST:PORT" default:"${usual_endpoints}" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+	Endpoints endpointList `placeholder:"HOST:PORT" default:"${usual_endpoints}" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+}
+
+type endpointList []string
+
+// Validate refuses an address that can never be dialled.
+func (endpoints endpointList) Validate() error {
+	for _, endpoint := range endpoints {
+		if err := hostport.Check(strings.TrimSpace(endpoint)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // clusterFlags are for those that do so as its clients.

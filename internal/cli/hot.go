@@ -82,10 +82,22 @@ func printBusiest(env *Env, stores []*quarryv1.StoreLoad, limit int) error {
 	})
 }
 
-// hotRow is a hot region, and its keys.
+// hotRow is a hot region, with its keys and its leader in the map.
 type hotRow struct {
 	*quarryv1.HotRegion
-	keys region.Range
+	keys   region.Range
+	leader uint64
+}
+
+// onePerRegion drops the reports of a region's earlier leaders, once another is there.
+func onePerRegion(rows []hotRow) []hotRow {
+	reporter := map[uint64]uint64{}
+	for _, r := range rows {
+		if reporter[r.GetId()] == 0 || r.GetStore() == r.leader {
+			reporter[r.GetId()] = r.GetStore()
+		}
+	}
+	return slices.DeleteFunc(rows, func(r hotRow) bool { return r.GetStore() != reporter[r.GetId()] })
 }
 
 func printHottest(ctx context.Context, env *Env, c *client.Client, keys region.Range, hottest []*quarryv1.HotRegion) error {
@@ -102,11 +114,11 @@ func printHottest(ctx context.Context, env *Env, c *client.Client, keys region.R
 		for i, r := range some {
 			// It may have been merged away since its store reported.
 			if !spans[i].IsGap() && spans[i].Range.Overlaps(keys) {
-				rows = append(rows, hotRow{r, spans[i].Range})
+				rows = append(rows, hotRow{r, spans[i].Range, spans[i].Leader})
 			}
 		}
 	}
-	return printRows(env, "REGION\tSTORE\t"+ratesHeader+"\tSTART\tEND\tWITHIN IT", rows, func(r *hotRow) any {
+	return printRows(env, "REGION\tSTORE\t"+ratesHeader+"\tSTART\tEND\tWITHIN IT", onePerRegion(rows), func(r *hotRow) any {
 		cuts := []Key{}
 		for _, key := range r.GetSplitKeys() {
 			cuts = append(cuts, key)

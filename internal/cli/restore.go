@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -37,7 +38,7 @@ func (cmd *restoreCmd) Run(ctx context.Context, env *Env) error {
 		return consensus.Restoring(cmd.Data, func() error { return cmd.restore(env, os.Stdin, "the input") })
 	}
 	if info, err := os.Stat(cmd.File); err == nil && info.IsDir() {
-		return fmt.Errorf(`%s is a folder, and a backup is a file: "quarry recover" reads a replica's data folder`, cmd.File)
+		return notABackup(ctx, cmd.File)
 	}
 	from, err := openPlace(cmd.File)
 	if err != nil {
@@ -51,6 +52,25 @@ func (cmd *restoreCmd) Run(ctx context.Context, env *Env) error {
 		defer file.Close()
 		return cmd.restore(env, file, from.String())
 	})
+}
+
+// notABackup refuses a folder, and names the newest backup of a series that it holds.
+func notABackup(ctx context.Context, folder string) error {
+	names, err := onDisk(folder).list(ctx, "")
+	if err != nil {
+		return err
+	}
+	var newest, newestTime string
+	for _, name := range names {
+		_, taken, _ := strings.Cut(name, "-")
+		if strings.HasSuffix(name, ".backup") && taken >= newestTime {
+			newest, newestTime = name, taken
+		}
+	}
+	if newest == "" {
+		return fmt.Errorf(`%s is a folder, and a backup is a file: "quarry recover" reads a replica's data folder`, folder)
+	}
+	return fmt.Errorf("%s is a folder: name one of its backups, such as %s", folder, shellWord(filepath.Join(folder, newest)))
 }
 
 func (cmd *restoreCmd) restore(env *Env, file io.Reader, name string) error {

@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/authority"
+	"quarry.example/quarry/tlsfolder"
 )
 
 type certsGroup struct {
@@ -34,9 +35,10 @@ func (cmd *revokeCmd) request() (client.Revocation, error) {
 		return r, errors.New("the name is empty")
 	}
 	if cmd.namesFolder() {
-		held, err := authority.ReadCertificate(r.Name)
+		folder := strings.TrimSuffix(r.Name, string(filepath.Separator)+tlsfolder.CertificateFile)
+		held, err := authority.ReadCertificate(folder)
 		if err != nil {
-			return r, fmt.Errorf("%w: give the name alone, such as %s", err, shellWord(filepath.Base(r.Name)))
+			return r, fmt.Errorf("%w: give the name alone, such as %s", err, shellWord(filepath.Base(folder)))
 		}
 		r.Name = held.Subject.CommonName
 	}

@@ -33,7 +33,7 @@ func readWithDefault(ctx context.Context, c *client.Client, options *Options) (_
 	} else if err := (&planner{layout: l, Options: *options}).chooseLabels(); err != nil {
 		return nil, false, err
 	}
-	// Repairs go on while the cluster cannot take the rule, as during an upgrade.
+	// Repairs go on while the cluster cannot take the rule.
 	if err := c.SaveUnmetRule(ctx, rule); errors.Is(err, client.ErrInvalid) {
 		return l, false, nil
 	} else if err != nil {

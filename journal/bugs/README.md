@@ -926,4 +926,3 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [OU8-OU9](OU8-OU9.md) An ending sink aborted its successor's transaction, and one waits on too few brokers
 - [SM9](SM9.md) A program that was cut off while every replica moved never found them again
 - [late-takeovers](late-takeovers.md) The simulator hid its own late takeovers
-- [open-at-the-limits](open-at-the-limits.md) Open bugs at the limits of feeds, gateways and replicas

@@ -14,7 +14,7 @@ Models acting as testers read these in the code, and had no time to try them. No
 | Kafka | On a real broker, another part's marker can precede a commit. If only that commit is lost, the advised `--after` would pass the change |
 | Tables | One of v0.8.0 that stands before its checkpoint gets a total without being counted. The first new sink alters `quarry_progress` with no lock timeout |
 | Folders | The first case of [GT2](../bugs/GT2.md) failed once in three runs after the note's last change, and was not traced |
-| Upgrades | The page has no step for a voter that dies for good in the midst of one, and no row for strict decoders of JSON or row-level security |
+| Upgrades | The page has no row for strict decoders of JSON or row-level security |
 | Tests | `TestSlowServersGiveRightAnswers` and `TestOwnership` each failed once on an overloaded machine, and were not traced |
 
 These have been looked into.

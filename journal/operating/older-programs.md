@@ -29,3 +29,10 @@ A first reading had most of `consensus/core/forks.go` as code for old programs. 
 One flag of the handshake went. `TakesProbes` is still sent, since v0.7.0 reads it. The tree's rules for reports without `seen`, and the fields of version 5, are needed to replay stored logs.
 
 [YA5](../bugs/YA5.md) stays too. It comes from a folder that v0.6.0 wrote, and its refusal names the step.
+
+## Servers of v0.7.0
+
+With v0.9.0, only v0.8.0 may run beside today's programs, so the client's checks for a cluster of v0.7.0 went: before a subscription with several ranges or previous values, a rule with tenants, a reservation of room, `--prefer`, and a consumer over HTTP.
+**The cost** is that today's command, aimed at such a cluster against the manual, is not refused, and the old leader ignores what it does not know. The refusals of old stores and old replicas stay, since those can come back by themselves.
+
+`TestUpgradeLetsNoOlderLeaderIgnoreAPickAmongCopies`, `TestUpgradeLetsAPlannerRepairBeforeItCanSaveItsNumberOfPeers`, two lines of `TestUpgradeFindsTheSeventhReleaseGivingNoWrongPreviousValue` and one case of `TestAHeavyFeedGoesToTheShardsThoughAllAreLate` tested only those checks, and went with them.

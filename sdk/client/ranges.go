@@ -46,4 +46,3 @@ func (s *Subscription) narrow() (err error) {
 	}
 	return err
 }
-

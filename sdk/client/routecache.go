@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
@@ -204,14 +205,13 @@ func (rc *RouteCache) Store(ctx context.Context, id uint64) (Store, error) {
 	if cached := (*rc.routes.stores.Load())[id]; cached != nil {
 		return *cached, nil
 	}
-	stores, err := rc.client.Stores(ctx)
+	request := &quarryv1.ListStoresRequest{After: id - 1, Limit: 1}
+	page, err := unary(ctx, rc.client, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, request)
 	if err != nil {
 		return Store{}, err
 	}
-	for _, s := range stores {
-		if s.ID == id {
-			return s, nil
-		}
+	if next := page.GetStores(); len(next) > 0 && next[0].GetId() == id {
+		return storeFromProto(next[0]), nil
 	}
 	return Store{}, refusal.NotFound.Because("store %d is not registered", id)
 }

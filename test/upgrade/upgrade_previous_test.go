@@ -31,8 +31,6 @@ func TestUpgradeFindsTheSeventhReleaseGivingNoWrongPreviousValue(t *testing.T) {
 	for _, after := range []any{began, first} {
 		c.Refuses("cannot give previous values", "watch", "--diff", fmt.Sprint("--after=", after), fmt.Sprint("--until=", second))
 	}
-	c.Refuses("needs every replica to run the new version", "subscription", "create", "diff", "--diff")
-	c.Refuses("needs every replica to run the new version", "subscription", "create", "two", "--prefix=a", "--prefix=k")
 	require.Contains(t, c.Typed(fmt.Sprint("watch --prefix a --prefix k --after ", began, " --until ", second)), `"two"`)
 
 	feed.Stop()

@@ -175,3 +175,27 @@ func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 	}
 	load.Finish(c, c.Endpoints()...)
 }
+
+func TestUpgradeEndsThoughAVoterIsLostInItsMidst(t *testing.T) {
+	t.Parallel()
+	current, err := os.Executable()
+	require.NoError(t, err)
+	for name, lost := range map[string]int{"an upgraded one": 0, "an old one": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.StartCluster(t, localcluster.Config{Binary: lastRelease.build(t), Unpinned: true})
+			switchTo(c, current, c.Replicas[0])
+			before, _ := c.HandOut()
+
+			c.Replicas[lost].Kill()
+			c.Replicas = slices.Delete(c.Replicas, lost, lost+1)
+			c.AwaitLeader()
+			c.Quarry("member", "remove", fmt.Sprint(lost+1))
+			switchTo(c, current, c.Replicas...)
+
+			after, _ := c.HandOut()
+			require.Greater(t, after, before)
+			awaitVersion(c, state.Newest)
+		})
+	}
+}

@@ -52,6 +52,8 @@ func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 		return fmt.Sprintf(closed+", since stores %d and %d have gone on apart, each in a cluster that gave the other up. Name only the stores of the side that is to stay, and add --yes.", c.Rivals[0], c.Rivals[1])
 	case c.Named == 0 && len(silent) > 0:
 		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `%s`."+premise+"%s", StoreList(silent), naming, feeds)
+	case c.Named == 0 && len(known) == 0:
+		return closed + ". It knows of no store. Start your stores, and `quarry status` then gives the command that names them."
 	case c.Named == 0:
 		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `%s`."+premise+"%s", naming, feeds)
 	case len(c.Omitted) > 0:

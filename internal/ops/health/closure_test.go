@@ -17,3 +17,8 @@ func TestAnOldFolderIsOfferedWhereItCanBeAccepted(t *testing.T) {
 	require.NotContains(t, advice(client.Closure{Claims: true, AcceptOldFolders: true}), "--accept-old-folders")
 	require.NotContains(t, advice(client.Closure{}), "--accept-old-folders")
 }
+
+func TestAClusterWithoutStoresIsNotAskedToNameThem(t *testing.T) {
+	require.NotContains(t, ClosureAdvice(new(client.Closure), nil), "--stores")
+	require.Contains(t, ClosureAdvice(new(client.Closure), []client.Store{{ID: 4}}), "--stores 4")
+}
