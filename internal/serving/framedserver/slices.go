@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/serving/buffers"
 )
 
 const (
@@ -39,26 +40,25 @@ func (r *Reports) Slices(inParts bool) []Reports {
 		whole.Payload = bytes.Clone(r.Payload)
 		return []Reports{whole}
 	}
-	batch := reportBatches.Get()
-	defer recycle(batch)
-	_ = batch.Decode(r.Payload) // It has been screened.
+	spare := sparePlaces.Get()
+	defer sparePlaces.Put(spare)
+	*spare = wire.AppendPlaces(slices.Grow((*spare)[:0], r.Count), r.Payload)
 
-	c := cutter{merger: &merger{Replier: r.To}}
-	earlier := newEarlierReports(batch.Reports)
-	for start, end := 0, 1; start < len(batch.Reports); start, end = end, end+1 {
-		for end < len(batch.Reports) && batch.Joined[end] {
+	c := cutter{merger: &merger{Replier: r.To}, body: r.Payload, places: *spare}
+	earlier := earlierReports{body: r.Payload}
+	for start, end := 0, 1; start < len(c.places); start, end = end, end+1 {
+		for end < len(c.places) && c.places[end].Joined() {
 			end++
 		}
-		pieces := batch.Reports[start:end]
+		pieces := c.places[start:end]
 		long := inParts && isLong(pieces)
 		if long {
 			c.cut()
 		}
-		if earlier.mayBeOvertaken(pieces, len(c.slices)) {
-			c.merger.askAgain(start, len(batch.Reports))
+		if earlier.mayBeOvertaken(pieces, c.places[:c.answered]) {
+			c.merger.askAgain(start, len(c.places))
 			break
 		}
-		earlier.note(pieces, len(c.slices))
 		if long {
 			c.addInParts(pieces)
 		} else {
@@ -70,90 +70,101 @@ func (r *Reports) Slices(inParts bool) []Reports {
 	return c.slices
 }
 
-func isLong(pieces []region.Report) bool {
+var sparePlaces = make(buffers.Spares[[]wire.Place], 4)
+
+func isLong(pieces []wire.Place) bool {
 	keyBytes := 0
 	for i := range pieces {
-		keyBytes += len(pieces[i].Range.Start) + len(pieces[i].Range.End)
+		keyBytes += pieces[i].KeyBytes()
 	}
 	return len(pieces) > wire.WholeBatchReports || len(pieces) > 1 && keyBytes > wire.WholeBatchBytes
 }
 
-// earlierReports has the first slice with a full report of each region. One of those may be asked for again, and the state keeps
-// a later report behind it only within an entry. It is nil if no report needs that: one with a size and a counter stands for itself.
-type earlierReports map[uint64]int
-
-func needsItsTurn(r region.Report) bool { return r.Unmeasured || r.Counter == 0 }
-
-func newEarlierReports(reports []region.Report) earlierReports {
-	if !slices.ContainsFunc(reports, needsItsTurn) {
-		return nil
-	}
-	return earlierReports{}
+// earlierReports has the regions with a full report in a slice that has been cut. One of those may be asked for again, and the
+// state keeps a later report behind it only within an entry. A report with a size and a counter stands for itself.
+type earlierReports struct {
+	body []byte
+	// ids is filled only as far as it has been needed, which is for so many reports.
+	ids   map[uint64]bool
+	noted int
 }
 
-func (e earlierReports) note(pieces []region.Report, slice int) {
-	for i := 0; e != nil && i < len(pieces); i++ {
-		if _, found := e[pieces[i].ID]; !found && !pieces[i].Short {
-			e[pieces[i].ID] = slice
+func (e *earlierReports) mayBeOvertaken(pieces, cut []wire.Place) bool {
+	for i := 0; i < len(pieces) && len(cut) > 0; i++ {
+		id, counter := pieces[i].Numbers(e.body)
+		if !pieces[i].Unmeasured() && counter != 0 {
+			continue
+		}
+		if e.note(cut); e.ids[id] {
+			return true
 		}
 	}
+	return false
 }
 
-func (e earlierReports) mayBeOvertaken(pieces []region.Report, slice int) bool {
-	return e != nil && slices.ContainsFunc(pieces, func(r region.Report) bool {
-		first, found := e[r.ID]
-		return found && first < slice && needsItsTurn(r)
-	})
+func (e *earlierReports) note(cut []wire.Place) {
+	if e.ids == nil {
+		e.ids = map[uint64]bool{}
+	}
+	for ; e.noted < len(cut); e.noted++ {
+		if p := &cut[e.noted]; !p.Short() {
+			id, _ := p.Numbers(e.body)
+			e.ids[id] = true
+		}
+	}
 }
 
 // cutter makes a batch's slices.
 type cutter struct {
 	merger *merger
+	body   []byte
+	places []wire.Place
 	slices []Reports
-	// next is the slice being filled, whose payload is the encoder's.
-	next    Reports
-	encoder wire.ReportEncoder
+	// next is the slice being filled, which begins after first reports. It has no payload yet, but so many bytes for one.
+	next         Reports
+	first, bytes int
 	// answered counts the reports whose verdicts come with earlier slices, and answers those whose come with the next.
 	answered, answers int
 }
 
-func (c *cutter) add(pieces []region.Report) {
+func (c *cutter) add(pieces []wire.Place) {
 	for i := range pieces {
-		c.encode(&pieces[i], i > 0)
-		if !pieces[i].Short {
+		c.take(&pieces[i])
+		if !pieces[i].Short() {
 			c.next.Full++
 		}
 	}
-	if c.answers += len(pieces); c.next.Cost() >= sliceCost {
+	if c.answers += len(pieces); c.cost() >= sliceCost {
 		c.cut()
 	}
 }
 
 // addInParts does not count the pieces as Full, since a part is only read. The verdicts on them all come with the last.
-func (c *cutter) addInParts(pieces []region.Report) {
+func (c *cutter) addInParts(pieces []wire.Place) {
 	for i := range pieces {
-		if i == 0 || c.next.Cost() >= partCost {
+		if i == 0 || c.cost() >= partCost {
 			c.cut()
 			c.next.Part = Part{First: i, Total: len(pieces)}
 		}
-		c.encode(&pieces[i], false)
+		c.take(&pieces[i])
 	}
 	c.answers = len(pieces)
 	c.cut()
 }
 
-func (c *cutter) encode(r *region.Report, joined bool) {
-	c.encoder.Add(r, joined)
-	c.next.Payload, c.next.Count = c.encoder.Buf, c.next.Count+1
-}
+func (c *cutter) take(p *wire.Place) { c.bytes, c.next.Count = c.bytes+p.Bytes(), c.next.Count+1 }
+
+func (c *cutter) cost() int { return c.next.Cost() + c.bytes }
 
 // cut ends the next slice, unless it is empty.
 func (c *cutter) cut() {
 	if c.next.Count == 0 {
 		return
 	}
-	c.next.Payload, c.next.To = bytes.Clone(c.encoder.Buf), &slice{merger: c.merger, first: c.answered, count: c.answers}
-	*c = cutter{merger: c.merger, slices: append(c.slices, c.next), encoder: wire.ReportEncoder{Buf: c.encoder.Buf[:0]}, answered: c.answered + c.answers}
+	c.next.Payload = wire.AppendStretch(nil, c.body, c.places[c.first:][:c.next.Count])
+	c.next.To = &slice{merger: c.merger, first: c.answered, count: c.answers}
+	c.slices, c.first, c.answered = append(c.slices, c.next), c.first+c.next.Count, c.answered+c.answers
+	c.next, c.bytes, c.answers = Reports{}, 0, 0
 }
 
 // merger gathers the answers to a batch's slices.

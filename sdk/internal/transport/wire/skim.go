@@ -16,13 +16,17 @@ type Outline struct {
 }
 
 // Skim outlines a batch without decoding it, and calls leader with each that it names. It accepts what ReportBatch.Decode does.
-func Skim(body []byte, leader func(store uint64)) (o Outline, err error) {
+func Skim(body []byte, leader func(store uint64)) (Outline, error) { return skim(body, leader, nil) }
+
+// skim also appends to places, unless that is nil.
+func skim(body []byte, named func(store uint64), places *[]Place) (o Outline, err error) {
 	d := Decode(body)
-	var seen uint64
+	var leader, seen uint64
 	for ; d.More(); o.Count++ {
 		if o.Count == region.MaxBatch {
 			return o, errLongBatch
 		}
+		start, keyBytes := d.at, 0
 		flags := d.Uint()
 		if flags >= flagsEnd || flags&flagJoined != 0 && o.Count == 0 {
 			d.Fail()
@@ -30,15 +34,16 @@ func Skim(body []byte, leader func(store uint64)) (o Outline, err error) {
 		numbers := uint64(numbersBeforeLeader)
 		if flags&flagNewLeader != 0 {
 			d.skipUints(numbers)
-			leader(d.Uint())
-			numbers = 0
+			leader, numbers = d.Uint(), 0
+			named(leader)
 		}
 		if flags&flagUnmeasured == 0 {
 			numbers += 2
 		}
 		d.skipUints(numbers)
 		if flags&flagShort == 0 {
-			d.Range()
+			keys := d.Range()
+			keyBytes = len(keys.Start) + len(keys.End)
 			d.skipUints(d.Uint())
 		}
 		if flags&flagRoles != 0 {
@@ -49,6 +54,9 @@ func Skim(body []byte, leader func(store uint64)) (o Outline, err error) {
 			seen = d.Uint()
 		}
 		o.Full, o.LacksSeen = o.Full+int(^flags&flagShort), o.LacksSeen || seen == 0
+		if places != nil {
+			*places = append(*places, Place{leader: leader, seen: seen, start: int32(start), end: int32(d.at), keyBytes: int32(keyBytes), flags: uint8(flags)})
+		}
 	}
 	return o, d.Err()
 }

@@ -211,6 +211,24 @@ func requireSkimAgrees(t *testing.T, body []byte) {
 	}
 	require.Equal(t, want, got)
 	require.Equal(t, slices.Compact(decoded), slices.Compact(skimmed))
+	requireStretchesAgree(t, body, &batch)
+}
+
+// requireStretchesAgree cuts a batch at each of its reports.
+func requireStretchesAgree(t *testing.T, body []byte, whole *ReportBatch) {
+	places := AppendPlaces(nil, body)
+	require.Len(t, places, len(whole.Reports))
+	for i, r := range whole.Reports {
+		p := &places[i]
+		id, counter := p.Numbers(body)
+		require.Equal(t, []any{r.ID, r.Counter, r.Short, r.Unmeasured, whole.Joined[i], len(r.Range.Start) + len(r.Range.End)},
+			[]any{id, counter, p.Short(), p.Unmeasured(), p.Joined(), p.KeyBytes()})
+		var stretch ReportBatch
+		end := min(i+3, len(places))
+		require.NoError(t, stretch.Decode(AppendStretch(nil, body, places[i:end])))
+		require.Equal(t, whole.Reports[i:end], stretch.Reports)
+		require.Equal(t, append([]bool{false}, whole.Joined[i+1:end]...), stretch.Joined)
+	}
 }
 
 func TestSkimmingAgreesWithDecodingOnDamagedBatchesToo(t *testing.T) {
