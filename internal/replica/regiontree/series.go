@@ -3,6 +3,7 @@ package regiontree
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"quarry.example/quarry/region"
 )
@@ -11,8 +12,8 @@ import (
 // such a series only once, as one region. Once that is saved it is divided, with no searching or judging. The outcome is
 // that of judging each piece.
 
-// shortestSeries is the fewest pieces that are worth taking together.
-const shortestSeries = 4
+// shortestSeries is the fewest pieces that are worth taking together, and worthAGoroutine the fewest that take longer to file than one does to start.
+const shortestSeries, worthAGoroutine = 4, 1024
 
 // series is some pieces for which one stands, which reaches to the end of them all.
 type series struct {
@@ -183,26 +184,49 @@ func (s *piecesSum) addFollowers(t *Tree, head *region.Report, of *series) error
 
 // divide gives their keys to the followers of a region that has just been saved.
 func (t *Tree) divide(head *region.Report, followers []region.Report) {
-	before := t.slotOf(head.ID)
-	model, prices := *t.records.At(before), uint64(0)
-	list, slots := t.peers.AppendList(make([]uint64, 0, maxList), model.peers), make([]uint32, len(followers))
-	for i := range followers {
-		t.warmIDs(followers, i)
-		r := &followers[i]
-		slot, held := t.records.Alloc()
-		*held = model
-		held.id, held.counter, held.load, held.keyBytes, held.peers = r.ID, r.Counter, load{}, uint16(len(r.Range.Start)), t.peers.PutList(list, model.peers.Note())
-		if held.heard.markUnmeasured(r.Unmeasured); !r.Unmeasured {
-			held.load = load{r.Bytes, r.Keys}
-		}
-		held.addTo(&t.total)
-		t.file(r.ID, slot)
-		t.trust(model.version)
-		t.rerouted, slots[i], prices = append(t.rerouted, r.ID), slot, prices+held.price()
+	model, slots := *t.records.At(t.slotOf(head.ID)), make([]uint32, len(followers))
+	for i := range slots {
+		slots[i] = t.records.Reserve()
 	}
+	// Filing takes as long as all the rest, and shares nothing with it.
+	file := sync.OnceFunc(func() { t.fileAll(followers, slots) })
+	if len(followers) >= worthAGoroutine {
+		go file()
+	}
+	prices := t.copyRecord(&model, followers, slots)
 	t.order.Splice(slots, func(i int) []byte { return followers[i].Range.Start })
+	file()
 	t.tombstones.reported += uint64(len(followers))
 	t.stores.book(head.Leader).holdings += prices
 	t.growth = growth{bytes: prices}
 	t.chargeGrowth(head.Leader, t.spans())
+}
+
+func (t *Tree) fileAll(pieces []region.Report, slots []uint32) {
+	highest := uint64(0)
+	for i := range pieces {
+		t.warmIDs(pieces, i)
+		t.ids.add(pieces[i].ID, slots[i])
+		highest = max(highest, pieces[i].ID)
+	}
+	t.highestID, t.unknown = max(t.highestID, highest), idRange{}
+}
+
+// copyRecord fills the slots of some pieces that are like model, and returns their price.
+func (t *Tree) copyRecord(model *record, pieces []region.Report, slots []uint32) (prices uint64) {
+	t.records.EditAll(slots)
+	total, rerouted := t.total, slices.Grow(t.rerouted, len(pieces))
+	for i := range pieces {
+		r, held := &pieces[i], t.records.At(slots[i])
+		*held = *model
+		held.id, held.counter, held.load, held.keyBytes, held.peers = r.ID, r.Counter, load{}, uint16(len(r.Range.Start)), t.peers.CopyList(model.peers)
+		if held.heard.markUnmeasured(r.Unmeasured); !r.Unmeasured {
+			held.load = load{r.Bytes, r.Keys}
+		}
+		held.addTo(&total)
+		t.trust(model.version)
+		rerouted, prices = append(rerouted, r.ID), prices+held.price()
+	}
+	t.total, t.rerouted = total, rerouted
+	return prices
 }

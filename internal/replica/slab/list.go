@@ -82,6 +82,16 @@ func (a *Arena) PutList(items []uint64, note uint32) (l List) {
 	return l | List(b.address)
 }
 
+// CopyList returns a list like l, which is retired by itself.
+func (a *Arena) CopyList(l List) List {
+	if l&spilled == 0 {
+		return l
+	}
+	b := a.Alloc(l.block().Len())
+	copy(a.Bytes(b), a.Bytes(l.block()))
+	return l>>countShift<<countShift | List(b.address)
+}
+
 // RetireList is Retire for a list.
 func (a *Arena) RetireList(l List) {
 	if l&spilled != 0 {

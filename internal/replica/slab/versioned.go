@@ -101,13 +101,17 @@ func (v *Versioned[T]) addChunk() {
 
 // Alloc is Edit for an unused item, which is zero.
 func (v *Versioned[T]) Alloc() (uint32, *T) {
-	number := v.Len()
-	if v.released.Len() > 0 {
-		number = v.released.Pop()
-	} else {
-		v.Grow(number + 1)
-	}
+	number := v.Reserve()
 	return number, v.Edit(number)
+}
+
+// Reserve is Alloc without the Edit.
+func (v *Versioned[T]) Reserve() uint32 {
+	if v.released.Len() > 0 {
+		return v.released.Pop()
+	}
+	v.Grow(v.Len() + 1)
+	return v.Len() - 1
 }
 
 // Release zeroes an item, and lets Alloc use it again at once.

@@ -5,7 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/slab"
@@ -36,7 +38,8 @@ type command struct {
 	breaks []runBreak
 	// idsLeft says that some IDs above the counter are to be noted if their reports are saved.
 	idsLeft bool
-	// split is what a SplitPart has been added to. first and end are then its place among the pieces of that.
+	// part is a SplitPart, and split what it has been added to. first and end are then its place among the pieces of that.
+	part  *splitPart
 	split *stagedSplit
 	// invalid is why all the pieces are refused, after the last part.
 	invalid error
@@ -55,6 +58,8 @@ type prepared struct {
 	hints        []regiontree.Hint
 	beats        []wire.Beat
 	beatHints    []regiontree.Hint
+	// pieces has those of the commands' parts.
+	pieces []region.Report
 	// named has the first stores that the reports name.
 	named []uint64
 }
@@ -70,6 +75,7 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 	clear(p.commands)
 	p.entryVersion, p.stamp, p.commands, p.beats = version, stamp, p.commands[:0], p.beats[:0]
 	p.batch.Reset()
+	p.pieces = spoil.Slice(p.pieces)
 	p.batch.NoRoles, p.batch.NoSeen = version < Version6, version < Version7
 	for entry.More() {
 		kind, payload := entry.Uint(), entry.Bytes()
@@ -90,6 +96,9 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 		}
 		if c.kind == Reports && c.leader == 0 {
 			c.malformed = p.batch.Append(payload)
+		}
+		if c.kind == SplitPart {
+			c.part, p.pieces = readPart(payload, p.pieces)
 		}
 		c.end = len(p.batch.Reports)
 		p.commands = append(p.commands, c)

@@ -112,6 +112,33 @@ func TestASplitInPartsIsAnsweredAndSavedAsAWholeOneIs(t *testing.T) {
 	}
 }
 
+// The parts are long enough to be read ahead, and the series to be filed beside its keys. Each split has the memory of the last.
+func TestPartsThatAreReadAheadGiveTheMapOfWholeSplits(t *testing.T) {
+	whole, parted := newLog(t), newLog(t)
+	for round, count := range []int{3000, 1500, 4000} {
+		parent := report(uint64(10_000*round+1), fmt.Sprint(round), fmt.Sprint(round+1))
+		parent.Roles = []*region.Roles{nil, {Learners: []uint64{3}}}[round%2]
+		pieces := divided(parent, count, parent.ID+1, 0)
+		var entries [][]byte
+		for i, part := range inParts(uint64(round), pieces, 500) {
+			entries = append(entries, AppendCommand(nil, SplitPart, part))
+			Stamp(entries[i], Newest, parted.now)
+			parted.Appended(parted.position+uint64(i)+1, entries[i])
+		}
+		require.Len(t, parted.ahead.begun, len(entries))
+		for _, entry := range entries {
+			parted.position++
+			_, err := parted.Apply(parted.position, entry, false)
+			require.NoError(t, err)
+			clear(entry)
+		}
+		body, _ := encode(pieces)
+		whole.position = parted.position - 1
+		require.Equal(t, wire.AppendUints(nil, parted.position), whole.command(Reports, body).Body)
+		require.Equal(t, whole.snapshot(), parted.snapshot())
+	}
+}
+
 func TestASplitThatLacksAPartChangesNothing(t *testing.T) {
 	whole := report(1, "a", "m")
 	parts, others := inParts(7, divided(whole, 30, 10, 0), 10), inParts(8, divided(whole, 30, 100, 0), 10)
@@ -201,4 +228,31 @@ func BenchmarkLongSplit(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkBroadChange reports the last entry of a change whose pieces each replace 16 regions. Run it with -benchtime 5x.
+func BenchmarkBroadChange(b *testing.B) {
+	const width = 16
+	l, t := newLog(b), newTraffic()
+	t.load(l)
+	l.Map.IsNews = func(uint64) bool { return false }
+	var last []time.Duration
+	for next := 0; b.Loop(); {
+		pieces := make([]region.Report, region.MaxPieces)
+		for i := range pieces {
+			pieces[i] = t.full(next)
+			pieces[i].Epoch.Version, pieces[i].Range.End = 100, t.grid.Key(next+width)
+			next += width
+		}
+		var took time.Duration
+		for _, payload := range inParts(1, pieces, 740) {
+			start := time.Now()
+			require.Equal(b, wire.AppendUints(nil, l.position+1), l.command(SplitPart, payload).Body)
+			took = time.Since(start)
+		}
+		last = append(last, took)
+		applyAndIndex(l, nil)
+	}
+	slices.Sort(last)
+	b.ReportMetric(float64(last[len(last)/2].Milliseconds()), "last-median-ms")
 }

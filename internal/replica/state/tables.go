@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/feeds"
@@ -36,6 +37,8 @@ type tables struct {
 	legacy *legacy.Table
 	// staged is the split whose last part has yet to come, if any. Only the applying goroutine uses it.
 	staged *stagedSplit
+	// sparePieces is room for the next.
+	sparePieces []region.Report
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
 	ancestors []uint64
 	// rescuedFrom has the addresses of the last one's members, from Descend until Refound.
