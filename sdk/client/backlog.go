@@ -107,9 +107,9 @@ func (b *backlog) coalesce() {
 }
 
 // next says what the next message may hold, and whether it would gain nothing from waiting. Announcements go
-// ahead of heartbeats unless one message takes all, and is likely to be answered soon.
+// ahead of heartbeats unless one message takes all, or all but a long split, and is likely to be answered soon.
 func (b *backlog) next(late bool) (_ contents, fills bool) {
-	if c := contentsOf(len(b.queue), b.announced); b.filed == 0 && (c != heartbeats|announcements || !late && len(b.queue) <= frameReports) {
+	if c := contentsOf(len(b.queue), b.announced); b.filed == 0 && (c != heartbeats|announcements || !late && b.isBrief()) {
 		return c, len(b.queue) >= frameReports
 	}
 	b.fileAll()
@@ -117,6 +117,16 @@ func (b *backlog) next(late bool) (_ contents, fills bool) {
 		return announcements, b.urgent.live >= frameReports
 	}
 	return heartbeats, b.filed >= frameReports
+}
+
+// isBrief reports whether the queue has at most a message's worth of reports, if a split or merge counts as one.
+// Filing thousands of pieces would take ten times as long as sending the heartbeats before them.
+func (b *backlog) isBrief() bool {
+	count := 0
+	for end := len(b.queue); end > 0 && count <= frameReports && len(b.queue) > frameReports; count++ {
+		end -= int(b.queue[end-1].piece) + 1
+	}
+	return count <= frameReports
 }
 
 // messageLength returns how many of count reports the first message takes.

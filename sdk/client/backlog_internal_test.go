@@ -178,3 +178,19 @@ func BenchmarkBacklogThatIsBehind(b *testing.B) {
 		}
 	}
 }
+
+func TestALongSplitFollowsAFewHeartbeatsWithoutBeingFiled(t *testing.T) {
+	for beats, first := range map[int]int{frameReports - 1: frameReports - 1, frameReports: 1000} {
+		var b backlog
+		for id := range uint64(beats) {
+			b.add(heartbeatOf(5000+id, 1))
+		}
+		for i, piece := range split(0, 8) {
+			b.add(&queued{Report: piece, piece: int32(i), inGroup: true})
+		}
+		_, fills := b.next(false)
+		require.True(t, fills)
+		require.Equal(t, first == beats, b.filed == 0)
+		require.Len(t, b.takeMessage(), first)
+	}
+}

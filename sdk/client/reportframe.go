@@ -29,10 +29,13 @@ type frame struct {
 	dueAt time.Duration
 }
 
+// isOneChange reports whether some reports are the pieces of one split or merge, or one alone.
+func isOneChange(reports []queued) bool { return int(reports[len(reports)-1].piece) == len(reports)-1 }
+
 // messagesWorth returns how many full messages these reports would make. Only a split or merge by itself can be longer than one.
 func messagesWorth(reports []queued) int {
 	bytes := 0
-	if int(reports[len(reports)-1].piece) == len(reports)-1 {
+	if isOneChange(reports) {
 		for i := range reports {
 			bytes += wire.MaxReportBytes(&reports[i].Report)
 		}
@@ -45,7 +48,13 @@ func messagesWorth(reports []queued) int {
 var spareFrames = sync.Pool{New: func() any { return new(frame) }}
 
 func (f *frame) encode() []byte {
-	encoder := wire.ReportEncoder{Buf: slices.Grow(f.body[:0], max(f.counts-1, 0)*frameBytes)}
+	// Fresh memory costs more than encoding does, so a long split gets about what it needs, at once.
+	const usualBesideKeys = 32
+	bytes := 0
+	for i := 0; i < len(f.reports) && f.counts > 1; i++ {
+		bytes += len(f.reports[i].Range.Start) + len(f.reports[i].Range.End) + usualBesideKeys
+	}
+	encoder := wire.ReportEncoder{Buf: slices.Grow(f.body[:0], bytes)}
 	for i := range f.reports {
 		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
 	}
@@ -114,8 +123,11 @@ func sharesKeys(next []queued, sent []*frame) bool {
 	}
 	var ranges []region.Range
 	for i := range next {
-		if !next[i].Short {
-			ranges = append(ranges, next[i].Range)
+		switch q := &next[i]; {
+		case q.piece > 0 && ranges != nil:
+			ranges[len(ranges)-1].End = q.Range.End
+		case !q.Short:
+			ranges = append(ranges, q.Range)
 		}
 	}
 	union := keymap.Union(ranges)
@@ -132,7 +144,7 @@ func (f *frame) announces() bool { return f.contents&announcements != 0 }
 // is asked for again whole if any piece's keys were reset, and would then be saved over the later report.
 func beforeRepeatedPiece(next []queued) []queued {
 	pieces := map[tenure]bool{}
-	for i := range next {
+	for i := 0; i < len(next) && !isOneChange(next); i++ {
 		switch q := &next[i]; {
 		case q.Counter > 0:
 		case pieces[q.tenure()]:
