@@ -93,7 +93,8 @@ type Client struct {
 	lookups, ownLookups, sizes, largeLookups, scans *lane
 	ids, timestamps                                 *allocator
 	// reporters has those that are open, as its keys.
-	reporters sync.Map
+	reporters      sync.Map
+	reporterPasses reporterPasses
 	// reporter is the one that shares its connection with the allocators.
 	reporter    atomic.Pointer[Reporter]
 	feedServers feedServers

@@ -1,48 +1,69 @@
 package client
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // reportMark finds a log position from before which no report of a client is still on its way. Whoever waits for a leader's
-// next heartbeat can then tell it from one that was made long ago.
+// next heartbeat can then tell it from one that was made long ago. Each store has its own.
 type reportMark struct {
+	// seen is how many passes had begun at its last advance.
+	seen uint64
+}
+
+// reporterPasses are a client's visits to all its Reporters. Its stores share them, or their cost would be the square of their number.
+type reporterPasses struct {
+	mu    sync.Mutex
+	begun uint64
 	// passed is the last position found. The next is awaited, once each Reporter has had answers to the reports in given.
 	passed, awaited uint64
-	given           map[*Reporter]uint64
+	given           []givenReports
+	// some says that the last pass found a Reporter.
+	some bool
+}
+
+// givenReports is how many a Reporter had been given.
+type givenReports struct {
+	to    *Reporter
+	count uint64
 }
 
 // advance returns the position, which is at least 1. It is 0 while the client has no Reporter, since another's may carry the reports.
 func (m *reportMark) advance(c *Client) uint64 {
-	if m.isAnswered() {
-		m.passed = m.awaited
-		m.awaitPresent(c)
+	p := &c.reporterPasses
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dropAnswered()
+	if len(p.given) == 0 && (m.seen == p.begun || !p.some) {
+		p.begin(c)
+		p.dropAnswered()
 	}
-	if len(m.given) == 0 {
+	if m.seen = p.begun; !p.some {
 		return 0
 	}
-	if m.isAnswered() {
-		m.passed = m.awaited
-	}
-	return max(m.passed, 1)
+	return max(p.passed, 1)
 }
 
-func (m *reportMark) awaitPresent(c *Client) {
+func (p *reporterPasses) begin(c *Client) {
 	// The position comes first, so that any report which is left out was given later.
-	m.awaited, m.given = c.pool.seen(), map[*Reporter]uint64{}
+	p.awaited, p.given = c.pool.seen(), nil
 	for key := range c.reporters.Range {
 		r := key.(*Reporter)
 		r.mu.Lock()
-		m.given[r] = r.backlog.numbered
+		p.given = append(p.given, givenReports{r, r.backlog.numbered})
 		r.mu.Unlock()
 	}
+	p.begun, p.some = p.begun+1, len(p.given) > 0
 }
 
-func (m *reportMark) isAnswered() bool {
-	for r, given := range m.given {
-		if r.awaitsAnyOf(given) {
-			return false
-		}
+func (p *reporterPasses) dropAnswered() {
+	for len(p.given) > 0 && !p.given[0].to.awaitsAnyOf(p.given[0].count) {
+		p.given = p.given[1:]
 	}
-	return true
+	if len(p.given) == 0 {
+		p.passed = p.awaited
+	}
 }
 
 // awaitsAnyOf says whether one of the first so many reports is unanswered.

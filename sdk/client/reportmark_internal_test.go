@@ -29,3 +29,18 @@ func TestTheMarkPassesNoPositionFromWhichAReportIsUnanswered(t *testing.T) {
 	r.Close()
 	require.EqualValues(t, 12, mark.advance(c))
 }
+
+func TestAClientsStoresShareTheirVisitsToItsReporters(t *testing.T) {
+	const rounds = 3
+	c, marks := settledClient(t, 1), make([]reportMark, 50)
+	for range marks {
+		c.NewReporter(ReporterConfig{})
+	}
+	for position := uint64(10); position < 10+rounds; position++ {
+		c.writes.see(position)
+		for i := range marks {
+			require.Equal(t, position, marks[i].advance(c))
+		}
+	}
+	require.EqualValues(t, rounds, c.reporterPasses.begun)
+}
