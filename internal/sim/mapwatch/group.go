@@ -6,9 +6,11 @@
 package mapwatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +21,9 @@ import (
 	"quarry.example/quarry/server/internal/sim/truth"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
+
+// judgedAtOnce is how many changes fit the processor's cache.
+const judgedAtOnce = 256
 
 // Config says what to run.
 type Config struct {
@@ -75,14 +80,28 @@ func Start(ctx context.Context, config Config, patience time.Duration) (*Group, 
 // Check takes in news, which is complete up to a time, and judges the updates that had arrived by
 // then. slack is how far two clocks may differ.
 func (g *Group) Check(news []truth.News, complete, slack time.Duration, sheet *measure.Sheet) {
-	due := g.lives.learn(news)
+	due := g.lives.learn(news, g.told)
+	// The watches take turns, so that only the first to hear of a life misses the processor's cache.
+	var updates []update
+	for _, w := range g.watches {
+		updates = w.takeArrived(updates, complete-slack)
+	}
+	slices.SortStableFunc(updates, func(a, b update) int { return cmp.Compare(a.at, b.at) })
+	for i := range updates {
+		updates[i].of.apply(&updates[i], sheet)
+	}
+	for some := range slices.Chunk(due, judgedAtOnce) {
+		for _, w := range g.watches {
+			w.check(some, slack, sheet)
+		}
+	}
 	// A watch may yet be sent any life that the map had at its position.
 	checked := uint64(math.MaxUint64)
 	for _, w := range g.watches {
-		w.check(due, complete-slack, slack, sheet)
+		w.checkOwed(slack, sheet)
 		checked = min(checked, w.position)
 	}
-	g.lives.forget(complete, checked)
+	g.lives.forget(complete, checked, g.told)
 }
 
 // Settled reports whether every watch has been checked up to a log position, and every cache has

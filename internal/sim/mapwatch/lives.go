@@ -22,9 +22,11 @@ type lives struct {
 }
 
 type life struct {
-	name            truth.Name
-	print           uint64
-	slot            int
+	name  truth.Name
+	print uint64
+	slot  int
+	// row is that of its ID in the toldTable.
+	row             int
 	milestones, end truth.Milestones
 }
 
@@ -39,12 +41,12 @@ func newLives(keys *keyspace.Map) *lives {
 }
 
 // learn returns the changes whose positions the news is the first to give.
-func (ls *lives) learn(news []truth.News) (changes []change) {
+func (ls *lives) learn(news []truth.News, told *toldTable) (changes []change) {
 	for i := range news {
 		n := &news[i]
 		l := ls.byPrint[n.Print]
 		if l == nil {
-			l = &life{name: n.Name, print: n.Print, slot: n.Slot, milestones: truth.Unsent, end: truth.Unsent}
+			l = &life{name: n.Name, print: n.Print, slot: n.Slot, row: told.addLife(n.Name.ID), milestones: truth.Unsent, end: truth.Unsent}
 			ls.byPrint[n.Print] = l
 		}
 		before := *l
@@ -66,10 +68,12 @@ func (ls *lives) learn(news []truth.News) (changes []change) {
 }
 
 // forget drops the lives that were replaced long before a time, and by a log position.
-func (ls *lives) forget(now time.Duration, position uint64) {
+func (ls *lives) forget(now time.Duration, position uint64, told *toldTable) {
 	for len(ls.ended) > 0 && ls.ended[0].end.Acked < now-remembered && ls.ended[0].end.Position <= position {
-		delete(ls.byPrint, ls.ended[0].print)
-		ls.ended = ls.ended[1:]
+		l := ls.ended[0]
+		delete(ls.byPrint, l.print)
+		told.dropLife(l.name.ID, l.row)
+		ls.ended[0], ls.ended = nil, ls.ended[1:]
 	}
 }
 

@@ -41,6 +41,7 @@ type watch struct {
 }
 
 type update struct {
+	of       *watch
 	at       time.Duration
 	position uint64
 	clear    bool
@@ -86,7 +87,7 @@ func (w *watch) follow(ctx context.Context, c *client.Client) {
 
 func (w *watch) reduce(u client.MapUpdate, at time.Duration) update {
 	var scratch region.Region
-	noted := update{at: at, position: u.Position, clear: u.Clear, removed: u.Removed, regions: make([]truth.Sighting, 0, len(u.Regions))}
+	noted := update{of: w, at: at, position: u.Position, clear: u.Clear, removed: u.Removed, regions: make([]truth.Sighting, 0, len(u.Regions))}
 	for i := range u.Regions {
 		if r := &u.Regions[i]; !w.Keys.IsSick(r.Range) {
 			noted.regions = append(noted.regions, sight(w.Keys, r, &scratch))
@@ -110,28 +111,37 @@ func (w *watch) awaitStart(ctx context.Context) error {
 	}
 }
 
-// check applies the updates that arrived before a time, and judges the changes that they claim to cover.
-func (w *watch) check(due []change, before, slack time.Duration, sheet *measure.Sheet) {
-	w.owed = append(w.owed, due...)
+// takeArrived appends the updates that arrived before a time.
+func (w *watch) takeArrived(updates []update, before time.Duration) []update {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	ready := 0
 	for ready < len(w.arrived) && w.arrived[ready].at < before {
 		ready++
 	}
-	updates := w.arrived[:ready]
-	w.arrived = slices.Clone(w.arrived[ready:])
-	w.mu.Unlock()
-	for i := range updates {
-		w.apply(&updates[i], sheet)
-	}
-	w.owed = slices.DeleteFunc(w.owed, func(c change) bool {
+	updates = append(updates, w.arrived[:ready]...)
+	w.arrived = slices.Delete(w.arrived, 0, ready)
+	return updates
+}
+
+// check judges the changes that the copy claims to cover, and owes the others.
+func (w *watch) check(due []change, slack time.Duration, sheet *measure.Sheet) {
+	owed := len(w.owed)
+	for _, c := range due {
 		if c.position > w.position {
-			return false
+			w.owed = append(w.owed, c)
+		} else {
+			w.judge(c.life, slack, sheet)
 		}
-		w.judge(c.life, slack, sheet)
-		sheet.Counts[measure.CheckedWatchedChanges]++
-		return true
-	})
+	}
+	sheet.Counts[measure.CheckedWatchedChanges] += uint64(len(due) - (len(w.owed) - owed))
+}
+
+// checkOwed is check for the changes that were owed.
+func (w *watch) checkOwed(slack time.Duration, sheet *measure.Sheet) {
+	owed := w.owed
+	w.owed = owed[:0]
+	w.check(owed, slack, sheet)
 }
 
 func (w *watch) apply(u *update, sheet *measure.Sheet) {
@@ -141,7 +151,7 @@ func (w *watch) apply(u *update, sheet *measure.Sheet) {
 		w.cleared = u.at
 	}
 	for _, id := range u.removed {
-		w.told.set(id, 0)
+		*w.told.cell(w.told.rowOf(id)) = 0
 	}
 	for _, s := range u.regions {
 		l, ok := w.lives.find(s)
@@ -151,11 +161,14 @@ func (w *watch) apply(u *update, sheet *measure.Sheet) {
 		case l != nil && l.replaced():
 			w.owed = append(w.owed, change{l, l.end.Position})
 		}
-		if s.Slot == truth.NoSlot {
-			w.told.set(s.ID, s.Print)
-		} else {
+		switch {
+		case s.Slot != truth.NoSlot:
 			w.told.forget(s.ID)
 			w.initial.Add(int(s.Slot))
+		case ok:
+			*w.told.cell(l.row) = s.Print
+		default:
+			*w.told.cell(w.told.rowOf(s.ID)) = s.Print
 		}
 	}
 	sheet.Counts[measure.CheckedWatchedRegions] += uint64(len(u.regions))
@@ -165,8 +178,9 @@ func (w *watch) apply(u *update, sheet *measure.Sheet) {
 // judge counts a fault if the copy has a life that the map had lost by the copy's position, or lacks
 // one that the map held. It then mends the copy, so that each fault counts once.
 func (w *watch) judge(l *life, slack time.Duration, sheet *measure.Sheet) {
-	last, told := w.told.get(l.name.ID)
-	holds := last == l.print || !told && l.slot != truth.NoSlot && w.initial.Has(l.slot)
+	last := w.told.cell(l.row)
+	told := *last != untold
+	holds := *last == l.print || !told && l.slot != truth.NoSlot && w.initial.Has(l.slot)
 	// A watch of changes alone is owed nothing that may have happened before its last Clear.
 	sinceClear := func(f truth.Milestones) bool { return f.Sent > w.cleared+slack }
 	switch {
@@ -174,13 +188,13 @@ func (w *watch) judge(l *life, slack time.Duration, sheet *measure.Sheet) {
 		if holds || !w.whole && !told && l.saved() && sinceClear(l.end) {
 			sheet.Fault(measure.StaleWatches, "watch %d reached position %d without being told that %v was replaced at %d",
 				w.index, w.position, l.name, l.end.Position)
-			w.told.set(l.name.ID, 0)
+			*last = 0
 		}
 	case l.milestones.Position <= w.position && l.end.Sent > w.updated+slack:
 		if !holds && (w.whole || sinceClear(l.milestones)) {
 			sheet.Fault(measure.StaleWatches, "watch %d reached position %d without %v, which was saved at %d",
 				w.index, w.position, l.name, l.milestones.Position)
-			w.told.set(l.name.ID, l.print)
+			*last = l.print
 		}
 	}
 }
@@ -205,7 +219,7 @@ func (w *watch) checkWholeMap(slack time.Duration, sheet *measure.Sheet) {
 		if w.lives.disturbed.Has(slot) {
 			continue
 		}
-		if _, told := w.told.get(w.Keys.ID(slot)); told || !w.initial.Has(slot) {
+		if w.told.has(w.Keys.ID(slot)) || !w.initial.Has(slot) {
 			sheet.Fault(measure.StaleWatches, "watch %d lacks region %d, which never changed", w.index, w.Keys.ID(slot))
 		}
 	}

@@ -86,6 +86,7 @@ func TestAWatchIsCheckedHoweverFarBehindItIs(t *testing.T) {
 	m.Check(nil, 2*time.Hour, 0, sheet)
 	require.Empty(t, sheet.Examples)
 	require.Len(t, m.lives.byPrint, 1)
+	require.Len(t, m.told.rows, 1, "an ID that is gone keeps no row")
 }
 
 func TestARouteIsStaleIfItOutlivesItsRegion(t *testing.T) {

@@ -2,258 +2,197 @@ package truth
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
-	"math"
+	"iter"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
 )
 
-// History finds each life's end, from records that may arrive in any order. It keeps the lives
-// whose milestones or end may still change, and the newest settled life of each key, and those only for
+// History finds each life's end, from records that may arrive in any order. Two lives of one ID must share a key.
+// It keeps the lives whose milestones or end may still change, and the newest settled life of each key, and those only for
 // the slots that have seen a change.
 type History struct {
 	keys *keyspace.Map
-	// open holds the unsettled lives, and the settled ones that share a key or an ID with them.
-	open map[Name]*life
-	// newest cuts the keyspace into stretches. near is where it was last searched.
-	newest *btree.BTreeG[stretch]
-	near   btree.PathHint
-	// newestByID holds the last life of each ID that is in newest.
-	newestByID map[uint64]*life
-	entered    keyspace.SlotSet
+	// open holds the unsettled lives, and those that shared a key with one when it came. The first sorted are in the order of their starts.
+	open   []opened
+	sorted int
+	// byName finds them by their names' hashes.
+	byName  map[uint64]*life
+	settled *settledLives
+	// entered marks the slots whose initial regions have been opened.
+	entered keyspace.SlotSet
 	// added says that a record has come since the ends were last worked out.
 	added bool
 
 	// The rest is working space.
 	initial region.Region
-	found   []stretch
+	tail    []opened
+	cluster []*life
+	onKeys  segmentTree
 }
 
-// place is a key and the slot that holds it. Slots decide most comparisons without a look at the keys, which lie all over memory.
-type place struct {
+// opened has the slot of a life's start beside it, which decides most comparisons.
+type opened struct {
 	slot int32
-	key  string
+	life *life
 }
 
-// lastPlace is the end of the keyspace.
-var lastPlace = place{slot: math.MaxInt32}
-
-func (p place) compare(other place) int {
-	if p.slot != other.slot {
-		return int(p.slot) - int(other.slot)
+func byStart(a, b opened) int {
+	if a.slot != b.slot {
+		return int(a.slot - b.slot)
 	}
-	return strings.Compare(p.key, other.key)
-}
-
-// stretch is the keys from a place to the next stretch, and their newest settled life. That is nil for a slot that has not been entered.
-type stretch struct {
-	start place
-	life  *life
-}
-
-type life struct {
-	name            Name
-	print, store    uint64
-	slot            int
-	start, limit    place
-	milestones, end Milestones
-	// stretches counts those of which the life is the newest.
-	stretches        int
-	changed, settled bool
-}
-
-func (l *life) endsAfter(p place) bool { return p.compare(l.limit) < 0 }
-
-// byAge orders lives so that, of two that share a key or an ID, the later replaces the earlier.
-func byAge(a, b *life) int {
-	if a.name.Epoch.Version != b.name.Epoch.Version {
-		return cmp.Compare(a.name.Epoch.Version, b.name.Epoch.Version)
-	}
-	return cmp.Or(cmp.Compare(a.name.Epoch.ConfVer, b.name.Epoch.ConfVer), cmp.Compare(a.name.Term, b.name.Term))
-}
-
-// byAgeThenPlace also keeps neighbours together, for the sake of the processor's caches.
-func byAgeThenPlace(a, b *life) int {
-	return cmp.Or(byAge(a, b), cmp.Compare(a.start.slot, b.start.slot))
+	return a.life.start.compare(b.life.start)
 }
 
 // NewHistory returns the history of a map whose initial regions are all saved.
 func NewHistory(keys *keyspace.Map) *History {
-	h := &History{keys: keys, open: map[Name]*life{}, newestByID: map[uint64]*life{}, entered: keys.NewSlotSet()}
-	h.newest = btree.NewBTreeGOptions(func(a, b stretch) bool { return a.start.compare(b.start) < 0 }, btree.Options{NoLocks: true, Degree: 16})
-	h.newest.Set(stretch{})
-	return h
+	return &History{keys: keys, byName: map[uint64]*life{}, settled: newSettledLives(), entered: keys.NewSlotSet()}
 }
 
 // Add takes in a record.
 func (h *History) Add(record *Record) {
-	r, name := &record.Region, NameOf(&record.Region)
-	if h.open[name] == nil {
-		first, last := h.keys.Touched(r.Range)
-		l := h.newLife(r, Unsent, first, h.keys.SlotOf(r.Range.End))
-		h.enterSlots(first, last)
-		if slot, _ := h.keys.InitialSlot(r); slot >= 0 && slot < h.keys.Regions() {
-			h.enterSlots(slot, slot)
-		}
-		h.open[name] = l
-		for _, s := range h.stretchesOf(l) {
-			h.open[s.life.name] = s.life
-		}
-		if settled := h.newestByID[name.ID]; settled != nil {
-			h.open[settled.name] = settled
-		}
+	l := h.byName[NameOf(&record.Region).Hash()]
+	if l == nil {
+		l = h.openLifeOf(&record.Region)
 	}
-	l := h.open[name]
 	l.milestones.Merge(record.Milestones)
 	l.changed, h.added = true, true
 }
 
-func (h *History) newLife(r *region.Region, milestones Milestones, startSlot, limitSlot int) *life {
-	l := &life{
-		name: NameOf(r), print: Print(r), store: r.Leader, slot: NoSlot,
-		start: place{int32(startSlot), string(r.Range.Start)}, limit: place{int32(limitSlot), string(r.Range.End)},
-		milestones: milestones, end: Unsent,
+// openLifeOf opens it with all that shares its keys, among which it may be itself.
+func (h *History) openLifeOf(r *region.Region) *life {
+	l := newLife(h.keys, r, placeOf(h.keys, r.Range.Start), limitOf(h.keys, r.Range.End), Unsent)
+	anyEntered := false
+	for slot := int(l.start.slot); slot < h.keys.Regions() && (place{slot: int32(slot)}).before(l.limit); slot++ {
+		if h.entered.Has(slot) {
+			anyEntered = true
+		} else {
+			h.entered.Add(slot)
+			h.openLife(h.initialLife(slot))
+		}
 	}
-	if len(r.Range.End) == 0 {
-		l.limit = lastPlace
+	if anyEntered {
+		for _, under := range h.settled.take(l) {
+			h.openLife(&under)
+		}
 	}
-	if slot, ok := h.keys.InitialSlot(r); ok {
-		l.slot = slot
+	if known := h.byName[l.name.Hash()]; known != nil {
+		return known
 	}
+	h.openLife(l)
 	return l
 }
 
-func (h *History) enterSlots(first, last int) {
-	for slot := first; slot <= last; slot++ {
-		if !h.entered.Has(slot) {
-			h.entered.Add(slot)
-			h.keys.FillShape(&h.initial, slot)
-			h.settle(h.newLife(&h.initial, Milestones{}, slot, min(slot+1, h.keys.Regions()-1)))
+func (h *History) openLife(l *life) {
+	h.open, h.byName[l.name.Hash()] = append(h.open, opened{l.start.slot, l}), l
+}
+
+func (h *History) initialLife(slot int) *life {
+	h.keys.FillShape(&h.initial, slot)
+	limit := place{slot: int32(slot + 1)}
+	if slot+1 == h.keys.Regions() {
+		limit = limitOf(h.keys, h.initial.Range.End)
+	}
+	return newLife(h.keys, &h.initial, place{slot: int32(slot)}, limit, Milestones{})
+}
+
+// sortOpen merges the lives that are new with the others.
+func (h *History) sortOpen() {
+	h.tail = append(h.tail[:0], h.open[h.sorted:]...)
+	slices.SortFunc(h.tail, byStart)
+	for old, left := h.sorted, len(h.tail); left > 0; {
+		if last := &h.open[old+left-1]; old > 0 && byStart(h.open[old-1], h.tail[left-1]) > 0 {
+			*last, old = h.open[old-1], old-1
+		} else {
+			*last, left = h.tail[left-1], left-1
 		}
 	}
+	clear(h.tail)
+	h.sorted = len(h.open)
 }
 
-// stretchAt returns the stretch that holds a place.
-func (h *History) stretchAt(p place) (s stretch) {
-	h.newest.DescendHint(stretch{start: p}, func(found stretch) bool {
-		s = found
-		return false
-	}, &h.near)
-	return s
-}
-
-// stretchesOf returns those that share a key with l. They are valid until the next call.
-func (h *History) stretchesOf(l *life) []stretch {
-	h.found = h.found[:0]
-	h.newest.AscendHint(h.stretchAt(l.start), func(s stretch) bool {
-		inside := l.endsAfter(s.start)
-		if inside {
-			h.found = append(h.found, s)
+// clusters yields the open lives in the smallest groups of which no two share a key. Each is valid until the next.
+func (h *History) clusters() iter.Seq[[]*life] {
+	h.sortOpen()
+	return func(yield func([]*life) bool) {
+		for rest := h.open; len(rest) > 0; {
+			h.cluster = append(h.cluster[:0], rest[0].life)
+			limit := rest[0].life.limit
+			for rest = rest[1:]; len(rest) > 0 && rest[0].life.start.before(limit); rest = rest[1:] {
+				l := rest[0].life
+				if h.cluster = append(h.cluster, l); limit.before(l.limit) {
+					limit = l.limit
+				}
+			}
+			if !yield(h.cluster) {
+				return
+			}
 		}
-		return inside
-	}, &h.near)
-	return h.found
-}
-
-func (h *History) cut(p place) {
-	if s := h.stretchAt(p); s.start != p && p != lastPlace {
-		h.newest.SetHint(stretch{p, s.life}, &h.near)
-		h.count(s.life, +1)
-	}
-}
-
-// count notes that a life has gained or lost a stretch.
-func (h *History) count(l *life, change int) {
-	if l == nil {
-		return
-	}
-	l.stretches += change
-	switch last := h.newestByID[l.name.ID]; {
-	case l.stretches == 0 && last == l:
-		delete(h.newestByID, l.name.ID)
-	case change > 0 && (last == nil || byAge(l, last) > 0):
-		h.newestByID[l.name.ID] = l
-	}
-}
-
-// settle makes l the newest life of those of its keys that have no newer one.
-func (h *History) settle(l *life) {
-	l.settled = true
-	h.cut(l.start)
-	h.cut(l.limit)
-	continues := false
-	for _, s := range h.stretchesOf(l) {
-		switch {
-		case s.life != nil && byAge(l, s.life) <= 0:
-			continues = false
-			continue
-		case continues:
-			h.newest.DeleteHint(s, &h.near)
-		default:
-			h.newest.SetHint(stretch{s.start, l}, &h.near)
-			h.count(l, +1)
-		}
-		h.count(s.life, -1)
-		continues = true
 	}
 }
 
 // TakeNews works out the ends, and returns what was learnt since the last call. It goes from the
-// newest life to the oldest, so each one ends at the earliest milestones seen so far on its keys or ID.
+// newest life to the oldest, so each one ends at the earliest milestones seen so far on its keys.
 func (h *History) TakeNews() (news []News) {
 	if !h.added {
 		return nil
 	}
-	h.added = false
-	lives := slices.SortedFunc(maps.Values(h.open), byAgeThenPlace)
-	news = make([]News, 0, len(lives)/2)
-	onKeys, onID := newSegmentTree(lives), make(map[uint64]Milestones, len(lives))
-	for i, l := range slices.Backward(lives) {
-		ofID, seen := onID[l.name.ID]
-		if !seen {
-			ofID = Unsent
+	h.added, news = false, make([]News, 0, len(h.open)-h.sorted)
+	var starts []byte
+	for lives := range h.clusters() {
+		if !slices.ContainsFunc(lives, func(l *life) bool { return l.changed }) {
+			continue
 		}
-		end := onKeys.exchange(i, l.milestones)
-		end.Merge(ofID)
-		ofID.Merge(l.milestones)
-		onID[l.name.ID] = ofID
-		if l.end.Merge(end) || l.changed {
+		slices.SortFunc(lives, byAge)
+		h.onKeys.reset(lives)
+		for i, l := range slices.Backward(lives) {
+			if ends := l.end.Merge(h.onKeys.exchange(i, l.milestones)); !ends && !l.changed {
+				continue
+			}
+			l.changed, starts = false, l.start.appendKey(withRoomForKey(starts), h.keys)
 			news = append(news, News{
-				Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start.key), Sent: l.milestones.Sent, Position: l.milestones.Position, End: l.end,
+				Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: slices.Clip(starts), Sent: l.milestones.Sent, Position: l.milestones.Position, End: l.end,
 			})
 		}
-		l.changed = false
 	}
 	return news
 }
 
-// Forget settles the lives that were acknowledged before the horizon, and drops those that were
-// replaced by then. The milestones of every report sent before then must have been added and its news
+// withRoomForKey returns the unused end of some memory, or else new memory.
+func withRoomForKey(used []byte) []byte {
+	if cap(used)-len(used) < region.MaxKeyBytes {
+		return make([]byte, 0, 4*region.MaxKeyBytes)
+	}
+	return used[len(used):]
+}
+
+// Forget closes the lives that were replaced before the horizon, or acknowledged by then and are not being replaced.
+// The milestones of every report sent before then must have been added and its news
 // taken, so that no later record can make their ends any earlier.
 func (h *History) Forget(horizon time.Duration) {
-	var settling []*life
-	for name, l := range h.open {
-		acked := l.milestones.Acked < horizon
-		if acked && !l.settled {
-			settling = append(settling, l)
-		}
-		if l.end.Acked < horizon || acked && l.end.Sent == measure.Never {
-			delete(h.open, name)
+	closes := func(l *life) bool {
+		return l.end.Acked < horizon || l.milestones.Acked < horizon && l.end.Sent == measure.Never
+	}
+	for lives := range h.clusters() {
+		lives = slices.DeleteFunc(lives, func(l *life) bool { return !closes(l) || l.milestones.Acked >= horizon })
+		// Oldest first, each is laid over few others.
+		slices.SortFunc(lives, byAge)
+		for i, l := range lives {
+			if i+1 == len(lives) || !lives[i+1].covers(l) {
+				h.settled.lay(l)
+			}
 		}
 	}
-	// Oldest first, each one's stretches are soon swept into one by the next.
-	slices.SortFunc(settling, byAgeThenPlace)
-	for _, l := range settling {
-		h.settle(l)
-	}
+	h.open = slices.DeleteFunc(h.open, func(o opened) bool {
+		if closes(o.life) {
+			delete(h.byName, o.life.name.Hash())
+		}
+		return closes(o.life)
+	})
+	h.sorted = len(h.open)
 }
 
 // CheckGaps counts a fault for each gap that the map cannot have had. All news must have been
@@ -266,22 +205,24 @@ func (h *History) CheckGaps(gaps []Gap, slack time.Duration, sheet *measure.Shee
 	highest, blamed := make([]uint64, len(gaps)), make([]bool, len(gaps))
 	places := make([]place, len(gaps))
 	for i, gap := range gaps {
-		places[i] = place{int32(h.keys.SlotOf(gap.Key)), string(gap.Key)}
+		places[i] = placeOf(h.keys, gap.Key)
 	}
 	hold := func(i int, l *life) {
 		highest[i] = max(highest[i], l.name.Epoch.Version)
 		blamed[i] = blamed[i] || contradicts(l, &gaps[i], slack, sheet)
 	}
-	for _, l := range h.open {
-		i, _ := slices.BinarySearchFunc(gaps, []byte(l.start.key), func(gap Gap, key []byte) int { return bytes.Compare(gap.Key, key) })
-		for ; i < len(gaps) && l.endsAfter(places[i]); i++ {
-			hold(i, l)
+	for _, o := range h.open {
+		i, _ := slices.BinarySearchFunc(places, o.life.start, place.compare)
+		for ; i < len(gaps) && places[i].before(o.life.limit); i++ {
+			hold(i, o.life)
 		}
 	}
 	for i, gap := range gaps {
-		slot := int(places[i].slot)
-		h.enterSlots(slot, slot)
-		hold(i, h.stretchAt(places[i]).life)
+		if slot := int(places[i].slot); !h.entered.Has(slot) {
+			hold(i, h.initialLife(slot))
+		} else if found := h.settled.find(places[i], places[i]); len(found) > 0 {
+			hold(i, &found[0])
+		}
 		if !blamed[i] && gap.Floor > highest[i] {
 			sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap of version %d, which it never had", gap.Sent, gap.Key, gap.Floor)
 		}

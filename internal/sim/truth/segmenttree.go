@@ -10,29 +10,29 @@ type segmentTree struct {
 	leaves int
 	// over holds the milestones laid over all of a node's keys, and within those laid on any of them.
 	over, within []Milestones
+	cuts         []cut
 }
 
-func newSegmentTree(lives []*life) *segmentTree {
-	type cut struct {
-		place
-		index int
-	}
-	cuts := make([]cut, 0, 2*len(lives))
+// cut is the start or the end of a life, and its index in ranks.
+type cut struct {
+	place
+	index int
+}
+
+// reset empties the tree, and makes it one for these lives.
+func (f *segmentTree) reset(lives []*life) {
+	f.cuts, f.ranks, f.leaves, f.over = f.cuts[:0], f.ranks[:0], 0, f.over[:0]
 	for i, l := range lives {
-		cuts = append(cuts, cut{l.start, 2 * i}, cut{l.limit, 2*i + 1})
+		f.cuts, f.ranks = append(f.cuts, cut{l.start, 2 * i}, cut{l.limit, 2*i + 1}), append(f.ranks, 0, 0)
 	}
-	compare := func(a, b cut) int { return a.compare(b.place) }
-	slices.SortFunc(cuts, compare)
-	f := &segmentTree{ranks: make([]int32, len(cuts))}
-	for i, c := range cuts {
-		if i > 0 && compare(cuts[i-1], c) != 0 {
-			f.leaves++
+	slices.SortFunc(f.cuts, func(a, b cut) int { return a.compare(b.place) })
+	for i, c := range f.cuts {
+		if i > 0 && f.cuts[i-1].place != c.place {
+			f.leaves, f.over = f.leaves+1, append(f.over, Unsent, Unsent)
 		}
 		f.ranks[c.index] = int32(f.leaves)
 	}
-	f.over = slices.Repeat([]Milestones{Unsent}, 2*f.leaves)
-	f.within = slices.Clone(f.over)
-	return f
+	f.within = append(f.within[:0], f.over...)
 }
 
 // exchange returns the earliest of the milestones on the keys of life i, and then lays another there.
