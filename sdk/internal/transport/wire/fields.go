@@ -27,6 +27,26 @@ func (f *Fields) Next() bool {
 	if len(f.rest) == 0 || f.failed {
 		return false
 	}
+	return f.nextShort() || f.nextLong()
+}
+
+// nextShort takes a field whose tag is one byte, and so is its value or length. Most are.
+func (f *Fields) nextShort() bool {
+	if len(f.rest) < 2 || f.rest[0]|f.rest[1] >= 0x80 || f.rest[0]>>3 == 0 {
+		return false
+	}
+	switch tag, value, rest := uint64(f.rest[0]), int(f.rest[1]), f.rest[2:]; {
+	case tag&7 == VarintField:
+		f.Tag, f.Number, f.rest = tag, uint64(value), rest
+	case tag&7 == BytesField && value <= len(rest):
+		f.Tag, f.Bytes, f.rest = tag, rest[:value], rest[value:]
+	default:
+		return false
+	}
+	return true
+}
+
+func (f *Fields) nextLong() bool {
 	number, kind, n := protowire.ConsumeTag(f.rest)
 	if n > 0 {
 		f.rest, f.Tag = f.rest[n:], protowire.EncodeTag(number, kind)

@@ -31,7 +31,7 @@ func DecodeWatch(message []byte, rest *quarryv1.WatchResponse) ([]region.Region,
 		r := &regions[len(regions)-1]
 		peers.count, learners.count, lagging.count = 0, 0, 0
 		readRegion(&f, r, &peers, &learners, &lagging)
-		r.Range, r.Peers = r.Range.Clone(), peers.clone()
+		r.Range, r.Peers = cloneTogether(r.Range), peers.clone()
 		if learners.count+lagging.count > 0 {
 			r.Roles = &region.Roles{Learners: learners.clone(), Lagging: lagging.clone()}
 		}
@@ -40,6 +40,20 @@ func DecodeWatch(message []byte, rest *quarryv1.WatchResponse) ([]region.Region,
 		return nil, ErrMalformed
 	}
 	return regions, proto.Unmarshal(others, rest)
+}
+
+// cloneTogether is Clone with one allocation.
+func cloneTogether(keys region.Range) (clone region.Range) {
+	both := make([]byte, len(keys.Start)+len(keys.End))
+	middle := copy(both, keys.Start)
+	copy(both[middle:], keys.End)
+	if keys.Start != nil {
+		clone.Start = both[:middle:middle]
+	}
+	if keys.End != nil {
+		clone.End = both[middle:]
+	}
+	return clone
 }
 
 func (l *storeList) clone() []uint64 { return slices.Concat(l.all()) }

@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +34,19 @@ func TestAWatchIsDecodedAsTheGeneratedCodeWould(t *testing.T) {
 	require.Equal(t, want, got)
 	response.Regions = nil
 	require.True(t, proto.Equal(response, &rest))
+}
+
+func BenchmarkDecodeWatch(b *testing.B) {
+	var response quarryv1.WatchResponse
+	for i := range uint64(1000) {
+		keys := region.Range{Start: fmt.Appendf(nil, "%032d", i), End: fmt.Appendf(nil, "%032d", i+1)}
+		r := region.Region{ID: 1e6 + i, Range: keys, Epoch: region.Epoch{Version: 3, ConfVer: 2}, Term: 2, Leader: 200, Peers: []uint64{200, 300, 400}}
+		response.Regions = append(response.Regions, wire.RegionToProto(&region.Span{Region: r}))
+	}
+	message, err := proto.Marshal(&response)
+	require.NoError(b, err)
+	for b.Loop() {
+		_, err = wire.DecodeWatch(message, new(quarryv1.WatchResponse))
+	}
+	require.NoError(b, err)
 }
