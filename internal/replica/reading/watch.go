@@ -105,12 +105,13 @@ func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x St
 	}
 }
 
-// follow sends at least one round, and then changes as they come, for one pulse.
+// follow sends at least one round, and then changes as they come, for one pulse and until it has sent all that this
+// replica has. The wait for the next pulse's proof is long just when changes come fastest, and would leave the watcher ever further behind.
 func (w *watcher) follow(ctx context.Context, c *Caller, x Stream) error {
 	pulse, cancel := context.WithTimeout(ctx, watchPulse)
 	defer cancel()
 	respond, keep := w.respond, x.Keep
-	for sent := false; !sent || pulse.Err() == nil || w.round != nil; sent = true {
+	for sent := false; !sent || pulse.Err() == nil || w.round != nil || w.behind; sent = true {
 		if err := c.Work(ctx, respond, keep); err != nil {
 			return err
 		}
