@@ -41,10 +41,11 @@ func (s *Server) spaceCollections(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	for wake.Sleep(ctx, time.Second) {
 		metrics.Read(samples)
-		live, scanned := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		stacks, scanned := samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		live := samples[0].Value.Uint64() + stacks
 		_, _, leads := s.node.Leader()
 		switch percent := gcPercentFor(uint64(s.state.Map.Stats().MemoryBytes), live); {
-		case percent == crowdedGCPercent && scanned < live/2:
+		case percent == crowdedGCPercent && isBulk(live, scanned, stacks):
 			set(bulkGCPercent)
 		case leads:
 			set(percent)
@@ -52,6 +53,13 @@ func (s *Server) spaceCollections(ctx context.Context) {
 			set(min(percent, usualGCPercent))
 		}
 	}
+}
+
+// isBulk reports whether a heap is quick to collect for its size. A crowd's is mostly buffers, but each of its thousands of
+// goroutines must be stopped and unwound. See journal/requests/crowd-causes.md.
+func isBulk(live, scanned, stacks uint64) bool {
+	const stackWeight = 8
+	return scanned+stackWeight*stacks < live/2
 }
 
 // gcPercentFor returns the setting for a heap of which so much is in use.

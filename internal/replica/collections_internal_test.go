@@ -15,3 +15,9 @@ func TestOnlyALargeMapSpacesCollectionsOut(t *testing.T) {
 	require.Equal(t, crowdedGCPercent, gcPercentFor(500*mib, 500*mib), "a crowd")
 	require.Equal(t, 150, gcPercentFor(3200*mib, 400*mib), "a crowd beside a large map")
 }
+
+func TestACrowdsHeapIsNotCollectedAsOftenAsOneOfTombstones(t *testing.T) {
+	const mib = 1 << 20
+	require.True(t, isBulk(490*mib, 40*mib, 2*mib), "tombstones, beside 600 stores")
+	require.False(t, isBulk(490*mib, 150*mib, 30*mib), "buffers, beside 29,000 goroutines")
+}
