@@ -62,7 +62,12 @@ func (protobufCodec) decodeSize(body []byte) (region.Range, error) {
 }
 
 func (protobufCodec) appendSpan(out []byte, span *region.Span, extras wire.Extras) []byte {
-	out, outer := beginField(out, 1)
+	return AppendSpan(out, 1, span, extras)
+}
+
+// AppendSpan appends a Span, or an empty one for nil, as a field whose number is under 16.
+func AppendSpan(out []byte, number byte, span *region.Span, extras wire.Extras) []byte {
+	out, outer := beginField(out, number)
 	switch {
 	case span == nil:
 	case span.IsGap():

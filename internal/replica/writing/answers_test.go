@@ -22,7 +22,7 @@ func TestAStreamsAnswersShareAWriteUpToTheFirstThatIsMissing(t *testing.T) {
 			r.Reply(framedserver.Ticket{ID: id}, wire.AppendUints(nil, 100+uint64(id)), nil)
 		}
 		var response quarryv1.ReportResponse
-		encoded, weight, ended := r.nextAnswers(&response)
+		encoded, weight, ended := r.nextAnswers()
 		for len(encoded) > 0 {
 			end := 5 + binary.BigEndian.Uint32(encoded[1:])
 			require.NoError(t, proto.Unmarshal(encoded[5:end], &response))

@@ -2,19 +2,15 @@ package writing
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -64,9 +60,8 @@ func (s *Service) Report(stream grpc.ServerStream) error {
 	port.ExpectSmallMessages(ctx)
 	go r.receiveAll(ctx)
 
-	var response quarryv1.ReportResponse
 	for write := port.WriterOf(stream); ; {
-		answers, weight, ended := r.nextAnswers(&response)
+		answers, weight, ended := r.nextAnswers()
 		if len(answers) > 0 {
 			if err := write(answers, nil); err != nil {
 				return refusal.Unavailable.If(err)
@@ -82,23 +77,18 @@ func (s *Service) Report(stream grpc.ServerStream) error {
 }
 
 // nextAnswers waits for an answer, and encodes it with the short ones that are ready behind it. gRPC's work for a write is several times an answer's own.
-func (r *reportStream) nextAnswers(response *quarryv1.ReportResponse) (encoded []byte, weight int, _ error) {
-	const usualBytes, enoughBytes, prefixBytes = 64, 1 << 10, 5
+func (r *reportStream) nextAnswers() (encoded []byte, weight int, _ error) {
+	const usualBytes, enoughBytes = 64, 1 << 10
 	encoded = make([]byte, 0, usualBytes)
 	for more := true; more && len(encoded) < enoughBytes; {
 		var slot reportSlot
 		if slot, more = r.nextAnswer(); slot.err != nil {
 			return encoded, weight, slot.err
 		}
-		if err := fillResponse(response, slot.body, slot.pieces); err != nil {
-			return encoded, weight, err
-		}
-		r.service.addRoles(response)
-		longer, err := proto.MarshalOptions{}.MarshalAppend(append(encoded, make([]byte, prefixBytes)...), response)
+		longer, err := r.service.appendResponse(encoded, slot.body, slot.pieces)
 		if err != nil {
 			return encoded, weight, err
 		}
-		binary.BigEndian.PutUint32(longer[len(encoded)+1:], uint32(len(longer)-len(encoded)-prefixBytes))
 		encoded, weight = longer, weight+slot.weight
 	}
 	return encoded, weight, nil
@@ -229,30 +219,4 @@ func (r *reportStream) receive(ctx context.Context, ticket framedserver.Ticket, 
 	slot.pieces, slot.weight = pieces, weight
 	r.mu.Unlock()
 	return r.service.ProposeReports(&r.sender, payload, r, ticket)
-}
-
-var verdicts = [...]quarryv1.Verdict{
-	region.Saved:      quarryv1.Verdict_VERDICT_SAVED,
-	region.Outdated:   quarryv1.Verdict_VERDICT_OUTDATED,
-	region.SendInFull: quarryv1.Verdict_VERDICT_SEND_IN_FULL,
-	region.Invalid:    quarryv1.Verdict_VERDICT_INVALID,
-}
-
-// allSaved is shared by every response that has no exceptions.
-var allSaved = slices.Repeat([]*quarryv1.ReportAnswer{{Verdict: quarryv1.Verdict_VERDICT_SAVED}}, region.MaxBatch)
-
-func fillResponse(response *quarryv1.ReportResponse, body []byte, pieces int) (err error) {
-	response.Answers = allSaved[:pieces]
-	shared := true
-	response.Position, err = wire.EachException(body, pieces, func(e wire.Exception) {
-		if shared {
-			response.Answers, shared = slices.Clone(response.GetAnswers()), false
-		}
-		answer := &quarryv1.ReportAnswer{Verdict: verdicts[e.Verdict], Cause: strings.ToValidUTF8(e.Cause, "")}
-		if e.Verdict == region.Outdated && !e.Abridged() {
-			answer.Held = wire.SpanToProto(&e.Held)
-		}
-		response.Answers[e.Index] = answer
-	})
-	return err
 }
