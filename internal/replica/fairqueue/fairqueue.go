@@ -32,6 +32,10 @@ const (
 	// No store is more than longStepDebt behind, which is less than a client waits for an answer.
 	longStepBurst, longStepDebt = 3 * time.Second, 9 * time.Second
 
+	// A span that reports had to search costs searchCost. Nobody can tell beforehand, so for dearFor their store's next ones are
+	// taken to be as dear, up to dearest times their cost.
+	searchCost, dearest, dearFor = 4, 16, 10 * time.Second
+
 	// window is how much of the queue may be in the log and not yet applied, about 3 ms of work.
 	// With no light store to delay, it is soleWindow.
 	window, soleWindow = 256 << 10, 1 << 20
@@ -62,6 +66,24 @@ type Store[T any] struct {
 	bytes int
 	// all is charged for every step, and long for the long ones.
 	all, long bucket.Bucket
+	// Its reports cost dearness times as much until dearUntil.
+	dearness  int
+	dearUntil time.Time
+}
+
+// price returns what work of this cost is likely to take, when it is this store's.
+func (s *Store[T]) price(cost int, now time.Time) int {
+	if now.Before(s.dearUntil) {
+		return cost * s.dearness
+	}
+	return cost
+}
+
+// Searched is for reports of this cost, which turned out to search so many spans.
+func (s *Store[T]) Searched(spans, cost int, now time.Time) {
+	if dearness := min(1+spans*searchCost/cost, dearest); dearness >= s.price(1, now) {
+		s.dearness, s.dearUntil = dearness, now.Add(dearFor)
+	}
 }
 
 // Bytes returns how much of the store's waits in the queue.
@@ -69,7 +91,7 @@ func (s *Store[T]) Bytes() int { return s.bytes }
 
 // Busy reports whether the store's earlier messages still bear on its next.
 func (s *Store[T]) Busy(now time.Time) bool {
-	return len(s.steps) > 0 || s.all.Debt(now) > 0 || s.long.Debt(now) > 0
+	return len(s.steps) > 0 || s.all.Debt(now) > 0 || s.long.Debt(now) > 0 || s.price(1, now) > 1
 }
 
 func timeAt(rate, cost int) time.Duration {
@@ -126,6 +148,7 @@ func (q *Queue[T]) Store(id uint64, now time.Time) *Store[T] {
 
 // Bypass reports whether a message is light, and if so charges for it. It would overtake any steps that the store has waiting.
 func (q *Queue[T]) Bypass(s *Store[T], cost int, now time.Time) bool {
+	cost = s.price(cost, now)
 	if s.all.Debt(now)+timeAt(storeRate, cost) > lightBurst {
 		return false
 	}
@@ -154,7 +177,7 @@ func (q *Queue[T]) shared(s *Store[T], now time.Time) bool {
 	return other.store != nil && now.Sub(other.at) < lightMemory
 }
 
-// Next takes the step whose turn it is, of those that are ready. Its cost must later be given to
+// Next takes the step whose turn it is, of those that are ready. The cost that it then has must later be given to
 // Done. If there is none, retry is when a bucket will allow one, or zero if time alone will not help.
 func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T], ok bool, retry time.Time) {
 	for range q.turns {
@@ -179,6 +202,9 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 		s.steps[0], s.steps, s.bytes = Step[T]{}, s.steps[1:], s.bytes-step.Bytes
 		if q.midway != s {
 			s.charge(now, shared, &step)
+		}
+		if !step.isLong() {
+			step.Cost = s.price(step.Cost, now)
 		}
 		if step.Rest > 0 {
 			q.midway = s
@@ -208,7 +234,7 @@ func (s *Store[T]) charge(now time.Time, shared bool, first *Step[T]) {
 		// Capacity that nobody else wanted is free.
 		s.all, s.long = bucket.Bucket{}, bucket.Bucket{}
 	}
-	s.all.Charge(now, timeAt(storeRate, min(cost, longStep)), longStepDebt)
+	s.all.Charge(now, timeAt(storeRate, min(s.price(cost, now), longStep)), longStepDebt)
 	if first.isLong() {
 		s.long.Charge(now, timeAt(longStepRate, cost), longStepDebt)
 	}

@@ -124,6 +124,9 @@ func (w *Writer) KeepTurns() { w.tree.KeepTurns() }
 // BoundMemory is the tree's.
 func (w *Writer) BoundMemory() { w.tree.BoundMemory() }
 
+// Visits is the tree's.
+func (w *Writer) Visits() uint64 { return w.tree.Visits() }
+
 // Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
 func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 	done := w.tree.Reset(keys)

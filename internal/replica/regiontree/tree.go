@@ -87,7 +87,7 @@ type Tree struct {
 	warming [3][]uint32
 	// near is a slot, in any state, that the next new ID is likely to lie beside.
 	near uint32
-	// visits counts the spans walked over or swept and the IDs looked up, so that tests can bound the work.
+	// visits counts the spans walked over or swept and the IDs looked up, so that the work can be priced, and tests can bound it.
 	visits uint64
 
 	stores stores
@@ -193,6 +193,9 @@ func (t *Tree) End() (rerouted []uint64) {
 
 // Position returns the position of the last entry begun.
 func (t *Tree) Position() uint64 { return t.position }
+
+// Visits counts the spans that this process has walked over or swept. Replicas differ in it.
+func (t *Tree) Visits() uint64 { return t.visits }
 
 // Total returns the sums of the whole map.
 func (t *Tree) Total() keytree.Weight { return t.total }

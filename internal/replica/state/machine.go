@@ -77,8 +77,13 @@ type Result struct {
 	Reports int
 	// Singly counts the pieces of a long split that were dealt with one by one, which takes several times as long.
 	Singly int
-	rest   *postponed
+	// Searched counts the spans that a batch of reports had to visit beyond the usual, as wide ones do.
+	Searched int
+	rest     *postponed
 }
+
+// A report visits up to usualVisits spans, and any batch may visit as many as one of shortBatch reports.
+const usualVisits, shortBatch = 8, 32
 
 // New returns the state before the first log entry.
 func New(logger *slog.Logger) *Machine {
@@ -192,7 +197,9 @@ func (m *Machine) run(s rules.Step, c *command) (result Result) {
 	m.replyStart = len(m.replies)
 	switch {
 	case c.kind == Reports:
+		visits := m.writer.Visits()
 		result = m.applyReports(s, c)
+		result.Searched = max(int(m.writer.Visits()-visits)-usualVisits*max(result.Reports, shortBatch), 0)
 	case c.kind == SplitPart:
 		result = m.applyPart(s, c)
 	case c.write != nil:

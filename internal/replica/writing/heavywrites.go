@@ -96,7 +96,7 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 		a.inTurn = from.announcer(id)
 	}
 	if light {
-		a.replier = reports.To
+		a.replier, a.store, a.cost = reports.To, from.store, reports.Cost()
 		p.countInTurn(&a, 1)
 		p.gather(state.Reports, reports.Payload, reports.Full, a, ahead)
 	} else {
@@ -119,7 +119,7 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messageBytes int, a asker) {
 	steps, split, rest := make([]heavyStep, len(parts)), rand.Uint64(), 0
 	for i, part := range slices.Backward(parts) {
-		a.replier, a.store = part.To, id
+		a.replier, a.store, a.cost = part.To, id, part.Cost()
 		command := heavyCommand{kind: state.Reports, payload: part.Payload, asker: a, messageBytes: messageBytes}
 		if part.Part.Total > 0 {
 			command.kind, command.payload = state.SplitPart, state.AppendSplitPart(nil, split, part.Part.Total, part.Part.First, part.Payload)
@@ -137,6 +137,18 @@ func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messag
 		p.countInTurn(&step.Item.asker, 1)
 		p.heavy.add(store, step)
 	}
+}
+
+// surcharge has a store pay for reports that took longer to apply than their cost said.
+func (p *proposals) surcharge(a *asker, result *state.Result, now time.Time) {
+	if result.Singly+result.Searched == 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	account := p.heavy.queue.Store(a.store, now)
+	account.Surcharge(result.Singly, now)
+	account.Searched(result.Searched, max(a.cost, 1), now)
 }
 
 // countInTurn notes that a command has begun or ceased to wait. The caller holds mu.

@@ -98,8 +98,9 @@ type asker struct {
 	arrived time.Time
 	// inTurn is set if the command counts in proposals.inTurn.
 	inTurn announcer
-	// store is whose account a command from the fair queue was charged to.
+	// store is whose account a batch of reports was charged to, and cost what for.
 	store uint64
+	cost  int
 }
 
 var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
@@ -262,12 +263,8 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 }
 
 func (p *proposals) answer(b *batch, applied time.Time) {
-	for i := 0; i < len(b.askers) && b.heavyCost > 0; i++ {
-		if singly := b.results[i].Singly; singly > 0 {
-			p.mu.Lock()
-			p.heavy.queue.Store(b.askers[i].store, applied).Surcharge(singly, applied)
-			p.mu.Unlock()
-		}
+	for i := range b.askers {
+		p.surcharge(&b.askers[i], &b.results[i], applied)
 	}
 	p.release(b)
 	now := time.Now()
