@@ -20,7 +20,7 @@ func TestEngineConforms(t *testing.T) {
 	storetest.TestEngine(t, func(dir string) (storenode.Engine, func() error) {
 		e, err := openEngine(dir)
 		require.NoError(t, err)
-		return e, e.close
+		return e, e.db.Close
 	})
 }
 

@@ -8,28 +8,28 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/examples/pebbledb"
 )
 
-// The first byte of a Pebble key says what it holds.
+// The first byte of a Pebble key says what it holds. pebbledb.Prefix is taken.
 const (
 	versionPrefix = 'v' // the user's key, escaped, and a timestamp
 	recordPrefix  = "n" // the name of one of storenode's records
-	batonPrefix   = 'c' // a batch's number
 	savesKey      = "m"
 )
 
 // engine is a storenode.Engine on Pebble.
 type engine struct {
-	database
+	db *pebbledb.DB
 	// aroundWrite is called before and after each write. Tests use it to slow the disk and to fail it.
 	aroundWrite func(written bool) error
-	// saves counts the batches that are in Pebble's log. It is guarded by ordering, which is not held while that is synced.
+	// saves counts the batches that are in Pebble's log. It is changed only within InOrder.
 	saves uint64
 }
 
 func openEngine(dir string) (e *engine, err error) {
 	e = &engine{aroundWrite: func(bool) error { return nil }}
-	if err := e.openFolder(dir, saveCount{[]byte(savesKey), binary.BigEndian.Uint64}); err != nil {
+	if e.db, err = pebbledb.Open(dir); err != nil {
 		return nil, err
 	}
 	e.saves, err = e.Saves()
@@ -37,19 +37,12 @@ func openEngine(dir string) (e *engine, err error) {
 }
 
 func (e *engine) each(from, to []byte, visit func(key, value []byte) error) error {
-	e.open.RLock()
-	defer e.open.RUnlock()
-	if e.closed {
-		return pebble.ErrClosed
-	}
-	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if err != nil {
-		return err
-	}
-	for it.First(); it.Valid() && err == nil; it.Next() {
-		err = visit(it.Key(), it.Value())
-	}
-	return errors.Join(err, it.Close())
+	return e.db.Iterate(&pebble.IterOptions{LowerBound: from, UpperBound: to}, func(it *pebble.Iterator) (err error) {
+		for it.First(); it.Valid() && err == nil; it.Next() {
+			err = visit(it.Key(), it.Value())
+		}
+		return errors.Join(err, it.Close())
+	})
 }
 
 // under visits the keys that start with prefix, whose last byte must not be 0xff.
@@ -77,7 +70,7 @@ func (b *batch) putChange(c region.Change) {
 
 // write makes a batch durable. If it is counted, it returns the count.
 func (e *engine) write(counted bool, fill func(*batch)) (saves uint64, err error) {
-	if err := e.allowWrites(); err != nil {
+	if err := e.db.AllowWrites(); err != nil {
 		return 0, err
 	}
 	b := &batch{Batch: e.db.NewBatch()}
@@ -88,7 +81,11 @@ func (e *engine) write(counted bool, fill func(*batch)) (saves uint64, err error
 	if err := e.aroundWrite(false); err != nil {
 		return 0, err
 	}
-	if saves, err = e.apply(b, counted); err != nil {
+	err = e.db.InOrder(b.Batch, func() (err error) {
+		saves, err = e.apply(b, counted)
+		return err
+	})
+	if err != nil {
 		return 0, err
 	}
 	if err := b.SyncWait(); err != nil {
@@ -99,15 +96,12 @@ func (e *engine) write(counted bool, fill func(*batch)) (saves uint64, err error
 
 // apply gives a batch its place in the log, which a crash keeps from the start on. Batches still share their syncs.
 func (e *engine) apply(b *batch, counted bool) (saves uint64, _ error) {
-	e.ordering.Lock()
-	defer e.ordering.Unlock()
 	if saves = e.saves; counted {
 		if saves++; saves == 1 {
 			b.dropEarlier()
 		}
 		b.note(b.Set([]byte(savesKey), binary.BigEndian.AppendUint64(nil, saves), nil))
 	}
-	b.note(e.baton.pass(b.Batch))
 	if b.err == nil {
 		b.note(e.db.ApplyNoSyncWait(b.Batch, pebble.Sync))
 	}

@@ -14,7 +14,7 @@ import (
 func TestAnEarlierFolderIsReadUntilItsFirstSave(t *testing.T) {
 	e, err := openEngine(t.TempDir())
 	require.NoError(t, err)
-	defer func() { require.NoError(t, e.close()) }()
+	defer func() { require.NoError(t, e.db.Close()) }()
 	set := func(key, value string) { require.NoError(t, e.db.Set([]byte(key), []byte(value), nil)) }
 	read := func() *storenode.Earlier {
 		folder, err := e.earlier()

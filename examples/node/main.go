@@ -130,7 +130,7 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 		Capacity: func() (total, available uint64, err error) {
 			// What other programs keep on the disk is no part of this store's capacity.
 			usage, err := vfs.Default.GetDiskUsage(s.dir)
-			return n.engine.usedBytes() + usage.AvailBytes, usage.AvailBytes, err
+			return n.engine.db.UsedBytes() + usage.AvailBytes, usage.AvailBytes, err
 		},
 	})
 	if err != nil {
@@ -164,5 +164,5 @@ func (n *node) close(cause error) error {
 	if n.engine == nil {
 		return nil
 	}
-	return n.engine.close()
+	return n.engine.db.Close()
 }

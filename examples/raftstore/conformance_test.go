@@ -34,7 +34,7 @@ func (d testedData) Discard(point region.Timestamp) error {
 func TestDataConforms(t *testing.T) {
 	d, err := openData(t.TempDir())
 	require.NoError(t, err)
-	defer d.close()
+	defer d.db.Close()
 	storetest.TestData(t, testedData{d})
 }
 

@@ -3,36 +3,30 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/examples/pebbledb"
 )
 
 // data is the committed versions of users' keys. Any goroutine may read it.
 type data struct {
-	database
+	db *pebbledb.DB
 	// replacing is held to take a snapshot or discard history, since either could undo part of the other.
 	replacing sync.Mutex
 }
 
 func openData(dir string) (*data, error) {
-	d := new(data)
-	return d, d.openFolder(dir, saveCount{[]byte{folderPrefix}, savesOf})
-}
-
-func savesOf(record []byte) uint64 {
-	var folder struct{ Mark region.Mark }
-	_ = json.Unmarshal(record, &folder) // The kit refuses a damaged one.
-	return folder.Mark.Saves
+	db, err := pebbledb.Open(dir)
+	return &data{db: db}, err
 }
 
 // saveRoll may come before the store is open, but only once the cluster has judged the folder.
 func (d *data) saveRoll(roll []byte) error {
-	if err := d.allowWrites(); err != nil {
+	if err := d.db.AllowWrites(); err != nil {
 		return err
 	}
 	return d.db.Set([]byte{rollPrefix}, roll, pebble.Sync)
@@ -43,12 +37,7 @@ func (d *data) write(b *pebble.Batch, how *pebble.WriteOptions) error {
 	if b.Empty() {
 		return nil
 	}
-	d.ordering.Lock()
-	defer d.ordering.Unlock()
-	if err := d.baton.pass(b); err != nil {
-		return err
-	}
-	return b.Commit(how)
+	return d.db.InOrder(b, func() error { return b.Commit(how) })
 }
 
 // versionKey sorts by the user's key, whatever bytes that has, and then by timestamp.
@@ -95,19 +84,9 @@ func drain(it *pebble.Iterator, visit func(region.Change) error) (err error) {
 	return errors.Join(err, it.Close())
 }
 
-// iterate gives use an iterator, which that closes.
-func (d *data) iterate(bounds *pebble.IterOptions, use func(*pebble.Iterator) error) error {
-	d.open.RLock()
-	defer d.open.RUnlock()
-	if d.closed {
-		return pebble.ErrClosed
-	}
-	return use(must(d.db.NewIter(bounds)))
-}
-
 // versions visits all that are kept of some keys.
 func (d *data) versions(bounds *pebble.IterOptions, visit func(region.Change) error) error {
-	return d.iterate(bounds, func(it *pebble.Iterator) error { return drain(it, visit) })
+	return d.db.Iterate(bounds, func(it *pebble.Iterator) error { return drain(it, visit) })
 }
 
 func (d *data) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
@@ -123,7 +102,7 @@ func (d *data) History(keys region.Range, after, through region.Timestamp, yield
 
 // contentsOfOne seeks, since a key that is read often may have many versions.
 func (d *data) contentsOfOne(key []byte, at region.Timestamp, yield func(region.Change) error) error {
-	return d.iterate(&pebble.IterOptions{LowerBound: versionKey(key, 0), UpperBound: append(versionKey(key, at), 0)}, func(it *pebble.Iterator) (err error) {
+	return d.db.Iterate(&pebble.IterOptions{LowerBound: versionKey(key, 0), UpperBound: append(versionKey(key, at), 0)}, func(it *pebble.Iterator) (err error) {
 		if it.Last() {
 			if newest := changeAt(it); !newest.Deleted {
 				err = yield(newest)

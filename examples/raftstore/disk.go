@@ -9,9 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// The first byte of a Pebble key says what it holds.
+// The first byte of a Pebble key says what it holds. pebbledb.Prefix is taken.
 const (
-	batonPrefix   = 'c' // a batch's number
 	folderPrefix  = 'f'
 	groupPrefix   = 'g' // a region's ID
 	logPrefix     = 'l' // a region's ID and an index

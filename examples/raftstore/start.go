@@ -59,7 +59,7 @@ func (s *store) open() (err error) {
 	if s.data, err = openData(s.dir); err != nil {
 		return err
 	}
-	s.batch, s.opened = s.data.db.NewIndexedBatch(), append(s.opened, func() { _ = s.data.close() })
+	s.batch, s.opened = s.data.db.NewIndexedBatch(), append(s.opened, func() { _ = s.data.db.Close() })
 	if err := s.newKit(); err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s *store) serve() error {
 
 // startLoop comes once the replicas have accepted the folder.
 func (s *store) startLoop(restored bool) error {
-	if err := s.data.allowWrites(); err != nil {
+	if err := s.data.db.AllowWrites(); err != nil {
 		return err
 	}
 	if s.batch = s.data.db.NewIndexedBatch(); restored {
@@ -114,7 +114,7 @@ func (s *store) listenHTTP() (net.Listener, error) {
 // room leaves out what other programs keep on the disk.
 func (s *store) room() (total, available uint64, err error) {
 	disk, err := vfs.Default.GetDiskUsage(s.dir)
-	used := s.data.usedBytes()
+	used := s.data.db.UsedBytes()
 	if total = used + disk.AvailBytes; s.capacity != 0 {
 		total = min(total, s.capacity)
 	}

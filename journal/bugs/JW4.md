@@ -24,6 +24,21 @@ Pebble's own sequence numbers were read up first, and rejected: after each start
 
 A tester then showed that a log with no save is no rarity: the batch that applies a value of 7 MiB gets one to itself. So Pebble's numbers are now checked too, where no flush can explain a gap. Forty folders of stores of v0.8.0 that had been killed under long writes all opened.
 
-**Still open** if the missing log is the first that is needed, has no save, and was complete before the flush of the one before it ended. Only the manifest names it, and would have to be parsed. The tester's case showed that in one run of two, and `go run ./test/known JW4` does each time.
+That left a log that was the first needed, had no save, and was complete before the flush of the one before it ended. The tester's case showed it in one run of two.
 
-**Test.** `TestAFolderOfTheLastReleaseThatLacksALogIsRefused`, of both.
+## One rule for such folders
+
+Both checks had guessed at one number, that of the last write which needs no log. It is now read from the manifests: the highest in any table that was ever added, or the last of all as of the last start, which flushed everything. The logs must go on from there without a gap.
+The count of saves and the second opening are gone, and the check knows nothing of the store.
+
+| Option | Why not |
+|---|---|
+| Apply Raft's log again from the flushed index, as the tester proposed | It fails where that log has been cut, and node has none |
+| Require the first log that the manifest names | After a start that is one which never existed. And it can be empty, with the next one missing |
+| Take the number from the present tables, which Pebble does list | A compaction into the last level sets their numbers to 0, so sound folders would be refused |
+
+**Cost.** 130 lines decode Pebble's manifest, for which it has no public reader. Only folders without the baton need them, and those no longer change.
+
+The two examples had this code twice. It is now `examples/pebbledb`, which a copy of either takes along. The SDK would have had to depend on Pebble.
+
+**Tests,** in that package. `TestAFolderOfTheLastReleaseThatLacksALogIsRefused`, `TestAFolderOfTheLastReleaseThatLacksItsFirstUnflushedLogIsRefused`, and `TestAfterAnyCrashAFolderOfTheLastReleaseIsRefusedJustIfItHasAGap`, which takes each log away after power cuts amid flushes and compactions.

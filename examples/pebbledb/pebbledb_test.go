@@ -1,5 +1,4 @@
-// Package fulldisk tests what an example store does when its disk is full.
-package fulldisk
+package pebbledb
 
 import (
 	"context"
@@ -14,11 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// RequireExit runs the test again in a process in which Pebble's log can be written, and its tables cannot.
-func RequireExit(t *testing.T, open func(dir string) *pebble.DB) {
+// The test runs again in a process in which Pebble's log can be written, and its tables cannot.
+func TestAFailedFlushEndsTheProcess(t *testing.T) {
 	const variable = "FOLDER_WITHOUT_TABLES"
 	if dir := os.Getenv(variable); dir != "" {
-		db := open(dir)
+		db, err := Open(dir)
+		require.NoError(t, err)
 		for i := range 100 {
 			require.NoError(t, os.MkdirAll(filepath.Join(dir, fmt.Sprintf("%06d.sst", i), "in the way"), 0o700))
 		}

@@ -1,4 +1,6 @@
-package main
+// Package pebbledb opens Pebble for the example stores. It refuses a folder that lacks a file, which Pebble would take for a
+// whole one. For that the caller commits its batches through InOrder, and uses no key that begins with Prefix.
+package pebbledb
 
 import (
 	"encoding/binary"
@@ -14,14 +16,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// database is Pebble, on a folder that has been seen to lack no file.
-type database struct {
+// Prefix is the first byte of this package's own keys.
+const Prefix = 'c'
+
+// DB is Pebble, on a folder that has been seen to lack no file.
+type DB struct {
+	// DB is replaced once, by AllowWrites.
+	*pebble.DB
 	dir string
-	// db is replaced once, by allowWrites.
-	db *pebble.DB
-	// allowWrites comes before each write. Until the replicas have accepted the folder's mark, it is only read: its newest log may be
+	// AllowWrites comes before each write. Until the replicas have accepted the folder's mark, it is only read: its newest log may be
 	// missing. Pebble would number its new files past that, and delete it once it was put back.
-	allowWrites func() error
+	AllowWrites func() error
 
 	// open is held for reading by each read, since feed servers' may outlast the store.
 	open   sync.RWMutex
@@ -32,26 +37,27 @@ type database struct {
 	baton    baton
 }
 
-func (d *database) openFolder(dir string, saves saveCount) error {
+// Open makes a database if the folder has none.
+func Open(dir string) (*DB, error) {
 	files, _ := os.ReadDir(dir)
 	used := slices.ContainsFunc(files, func(f os.DirEntry) bool { return filepath.Ext(f.Name()) == ".log" || filepath.Ext(f.Name()) == ".sst" })
-	d.dir, d.allowWrites = dir, func() error { return nil }
+	d := &DB{dir: dir, AllowWrites: func() error { return nil }}
 	if err := d.openPebble(used); err != nil || !used {
-		return err
+		return d, err
 	}
-	d.allowWrites = sync.OnceValue(d.reopen)
+	d.AllowWrites = sync.OnceValue(d.reopen)
 	err := d.findBaton()
 	if err == nil && d.baton == 0 {
-		err = d.checkOldLogs(saves)
+		err = d.checkOldLogs()
 	}
 	if err != nil {
-		return errors.Join(err, d.close())
+		return nil, errors.Join(err, d.Close())
 	}
-	return nil
+	return d, nil
 }
 
-func (d *database) openPebble(readOnly bool) (err error) {
-	d.db, err = pebble.Open(d.dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure), ReadOnly: readOnly})
+func (d *DB) openPebble(readOnly bool) (err error) {
+	d.DB, err = pebble.Open(d.dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure), ReadOnly: readOnly})
 	switch d.closed = err != nil; {
 	case errors.Is(err, pebble.ErrDBDoesNotExist):
 		return d.lacks("marker.manifest.*")
@@ -62,33 +68,59 @@ func (d *database) openPebble(readOnly bool) (err error) {
 	}
 }
 
-func (d *database) reopen() error {
+func (d *DB) reopen() error {
 	d.open.Lock()
 	defer d.open.Unlock()
 	if d.closed {
 		return pebble.ErrClosed
 	}
-	_ = d.db.Close() // It has nothing to save.
+	_ = d.DB.Close() // It has nothing to save.
 	return d.openPebble(false)
 }
 
-func (d *database) close() error {
+// Close waits for calls of Iterate, and fails later ones.
+func (d *DB) Close() error {
 	d.open.Lock()
 	defer d.open.Unlock()
 	if d.closed {
 		return nil
 	}
 	d.closed = true
-	return d.db.Close()
+	return d.DB.Close()
 }
 
-func (d *database) usedBytes() uint64 {
+// Iterate gives use an iterator, which that closes. It is safe beside AllowWrites and Close.
+func (d *DB) Iterate(bounds *pebble.IterOptions, use func(*pebble.Iterator) error) error {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if d.closed {
+		return pebble.ErrClosed
+	}
+	it, err := d.NewIter(bounds)
+	if err != nil {
+		return err
+	}
+	return use(it)
+}
+
+// InOrder numbers a batch, which commit must then put in Pebble's log. Calls take turns. The store stops after an error.
+func (d *DB) InOrder(b *pebble.Batch, commit func() error) error {
+	d.ordering.Lock()
+	defer d.ordering.Unlock()
+	if err := d.baton.pass(b); err != nil {
+		return err
+	}
+	return commit()
+}
+
+// UsedBytes is the room that the database takes on its disk.
+func (d *DB) UsedBytes() uint64 {
 	d.open.RLock()
 	defer d.open.RUnlock()
 	if d.closed {
 		return 0
 	}
-	return d.db.Metrics().DiskSpaceUsage()
+	return d.Metrics().DiskSpaceUsage()
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -104,7 +136,7 @@ var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
 // So each batch sets a key with its number, and deletes that of the batch before, unless that was the first. A gap leaves other keys than those two.
 type baton uint64
 
-func (n baton) key() []byte { return binary.BigEndian.AppendUint64([]byte{batonPrefix}, uint64(n)) }
+func (n baton) key() []byte { return binary.BigEndian.AppendUint64([]byte{Prefix}, uint64(n)) }
 
 // pass is for each batch, in the order of their commits.
 func (n *baton) pass(b *pebble.Batch) (err error) {
@@ -115,8 +147,8 @@ func (n *baton) pass(b *pebble.Batch) (err error) {
 	return errors.Join(err, b.Set(n.key(), nil, nil))
 }
 
-func (d *database) findBaton() error {
-	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{batonPrefix}, UpperBound: []byte{batonPrefix + 1}})
+func (d *DB) findBaton() error {
+	it, err := d.NewIter(&pebble.IterOptions{LowerBound: []byte{Prefix}, UpperBound: []byte{Prefix + 1}})
 	if err != nil {
 		return err
 	}
@@ -133,7 +165,7 @@ func (d *database) findBaton() error {
 	return nil
 }
 
-func (d *database) lacks(pattern string) error {
+func (d *DB) lacks(pattern string) error {
 	return fmt.Errorf("the data folder is not whole: it lacks a file %s: put that back, or if it is lost, give up the store "+
 		"(see `quarry store remove --help`), and start an empty folder under a new ID", filepath.Join(d.dir, pattern))
 }
