@@ -31,7 +31,8 @@ func AwaitCordon(ctx context.Context, c *client.Client, store uint64, trustMap b
 func newCordonWait(store uint64, trustMap bool) *cordonWait {
 	return &cordonWait{
 		store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime),
-		heard: map[uint64]time.Time{}, words: map[uint64]int{}, began: map[uint64]int64{}, freshAfter: map[uint64]int64{}, unsure: map[uint64]int64{},
+		heard: map[uint64]time.Time{}, words: map[uint64]int{}, began: map[uint64]int64{}, freshAfter: map[uint64]int64{},
+		unsure: map[uint64]int64{}, repeated: map[uint64]bool{},
 	}
 }
 
@@ -47,14 +48,14 @@ type cordonWait struct {
 	heard map[uint64]time.Time
 	words map[uint64]int
 	began map[uint64]int64
-	// noticedAt is a log position from that look. freshAfter has, for each store that has since had answers to all its reports
-	// from before that, a time after which whatever the map has heard from it was made later.
+	// noticedAt is a log position from that look. freshAfter has, for each store whose reports have passed that, a time
+	// after which whatever the map has heard from it was sent later.
 	noticedAt  uint64
 	freshAfter map[uint64]int64
 	// unsure has the last heartbeat that was counted of each leader which does not say what it has on its way. repeated
-	// says that each has been asked for later ones.
+	// has those that have been asked for later ones.
 	unsure   map[uint64]int64
-	repeated bool
+	repeated map[uint64]bool
 	// underWay has, by region, the orders whose present step can no longer be held back.
 	underWay map[uint64]*client.Order
 	// readySince is a position from which every look has found the map to allow the stop, or 0.
@@ -96,7 +97,7 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		// Only a scan of everything shows the gaps.
 		_, awaited, err = w.scan(ctx, c, region.Filter{})
 	}
-	if err == nil && awaited == "" && !w.repeated {
+	if err == nil && awaited == "" {
 		awaited = w.awaitRepeats()
 	}
 	if err != nil || awaited != "" {
@@ -113,11 +114,12 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 	return w.awaitedOfMap(ctx, c)
 }
 
-// awaitRepeats has the heartbeats of unsure leaders count for nothing so far, since they may have come out of a backlog.
+// awaitRepeats has the heartbeats of unsure leaders count for nothing so far, since they may have waited to be sent.
 func (w *cordonWait) awaitRepeats() (awaited string) {
-	w.repeated = true
 	for leader, heard := range w.unsure {
-		w.began[leader], awaited = heard, nextHeartbeats
+		if !w.repeated[leader] {
+			w.began[leader], w.repeated[leader], awaited = heard, true, nextHeartbeats
+		}
 	}
 	return awaited
 }
@@ -161,7 +163,12 @@ func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 			w.words[s.ID]++
 		}
 		w.heard[s.ID] = s.Heard
-		if w.noticedAt != 0 && s.ReportsAfter > w.noticedAt && w.freshAfter[s.ID] == 0 {
+		switch {
+		case w.noticedAt == 0 || reportedSince(&s) <= w.noticedAt:
+			// One that had passed may have several links, of which one is late.
+			delete(w.freshAfter, s.ID)
+			delete(w.repeated, s.ID)
+		case w.freshAfter[s.ID] == 0:
 			w.freshAfter[s.ID] = s.Heard.UnixMilli()
 		}
 	}
@@ -172,6 +179,9 @@ func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 		}
 	}
 }
+
+// reportedSince returns a position before which a store has sent nothing that is still on its way, or 0 if nothing shows one.
+func reportedSince(s *client.Store) uint64 { return cmp.Or(s.ReportsAfter, s.LastSeen) }
 
 // scan returns whether the store leads a region, and what keeps it from being stopped.
 func (w *cordonWait) scan(ctx context.Context, c *client.Client, filter region.Filter) (leads bool, awaited string, _ error) {
@@ -214,8 +224,8 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 		return "the other peers of its regions to be heard from"
 	}
 	// A peer may reach the replicas and not its leader, which only that leader can tell.
-	if w.counting && w.byID[span.Leader].ReportsAfter != 0 && w.freshAfter[span.Leader] == 0 {
-		return fmt.Sprintf("store %d's earlier heartbeats to arrive", span.Leader)
+	if w.counting && reportedSince(w.byID[span.Leader]) != 0 && w.freshAfter[span.Leader] == 0 {
+		return fmt.Sprintf("store %d's earlier heartbeats to arrive, and then %s", span.Leader, nextHeartbeats)
 	}
 	if !w.counting || span.HeardMillis <= max(w.began[span.Leader], w.freshAfter[span.Leader]) {
 		return nextHeartbeats

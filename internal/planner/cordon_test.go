@@ -16,6 +16,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
@@ -128,6 +129,59 @@ func TestACordonTakesNoLateHeartbeatForANewOne(t *testing.T) {
 	k.requireCordonWaits("store 4's earlier heartbeats", func() { behind.Store(false) })
 }
 
+// The leader says nothing of what it has on its way, and its link delivers heartbeats that were sent before the wait.
+func TestACordonCountsNoHeartbeatThatHadSeenOnlyEarlierPositions(t *testing.T) {
+	k := newTrio(t)
+	k.regions[0].Leader, k.regions[0].Peers, k.regions[0].Term, k.regions[0].Epoch.ConfVer = 4, []uint64{2, 3, 4}, 1, 1
+	k.hold(k.regions...)
+	k.speakFor(4, func() uint64 { return 0 })
+	before := k.position()
+	k.announceHavingSeen(before)
+	require.NoError(t, k.client.CordonStore(t.Context(), 3))
+	w := newCordonWait(3, true)
+	lookAfter := func(seen uint64) string {
+		pause(t.Context(), round)
+		k.announceHavingSeen(seen)
+		awaited, err := w.look(t.Context(), k.client)
+		require.NoError(t, err)
+		return awaited
+	}
+	for !w.hasSpoken(2) || !w.hasSpoken(4) {
+		require.NotEmpty(t, lookAfter(before))
+	}
+	for range 3 {
+		require.NotEmpty(t, lookAfter(before))
+	}
+	// A second link is prompt.
+	for range 3 {
+		require.NotEmpty(t, lookAfter(k.position()))
+		require.NotEmpty(t, lookAfter(before))
+	}
+	for lookAfter(k.position()) != "" {
+		require.NoError(t, t.Context().Err())
+	}
+}
+
+func (k *trio) position() uint64 {
+	now, err := k.client.Size(k.Context(), region.Range{})
+	require.NoError(k, err)
+	return now.Position
+}
+
+// announceHavingSeen reports the region over plain gRPC.
+func (k *trio) announceHavingSeen(seen uint64) {
+	conn, err := dial.GRPC(k.Address(), nil, security.Replica)
+	require.NoError(k, err)
+	defer conn.Close()
+	stream, err := quarryv1.NewMapServiceClient(conn).Report(k.Context())
+	require.NoError(k, err)
+	piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: k.regions[0]}), Seen: seen}
+	require.NoError(k, stream.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{{Pieces: []*quarryv1.RegionReport{piece}}}}))
+	response, err := stream.Recv()
+	require.NoError(k, err)
+	require.Equal(k, quarryv1.Verdict_VERDICT_SAVED, response.GetAnswers()[0].GetVerdict())
+}
+
 // speakFor reports for a store over plain gRPC, until the test ends.
 func (k *trio) speakFor(id uint64, reportsAfter func() uint64) {
 	conn, err := dial.GRPC(k.Address(), nil, security.Replica)
@@ -188,6 +242,8 @@ func TestACordonNeedsTwoHeartbeatsOfALeaderThatMayHaveABacklog(t *testing.T) {
 			require.True(t, err != nil || awaited != "", "the store is said to be ready")
 		}
 	}
+	awaits("store 4's earlier heartbeats")
+	k.announceHavingSeen(k.position())
 	awaits("next heartbeats")
 	require.NoError(t, k.announce(k.regions...))
 	awaits("next heartbeats")

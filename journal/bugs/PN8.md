@@ -35,7 +35,7 @@ What stays is a leader that says what is not so, or a forged report ([LF1](LF1.m
 
 A model acting as a tester then found that a store's position outlived its process, so a leader whose new one calls no `RunStore` held every cordon up. A new process now clears it: `TestAStoresNewProcessHasSaidNothingOfItsReports`.
 
-It also showed that a store whose Reporter belongs to another Client than its `RunStore` claimed to have nothing on its way. Such a client now gives no position, so that store is taken as one of v0.8.0 is. **That much is still open,** with a case in `test/known`.
+It also showed that a store whose Reporter belongs to another Client than its `RunStore` claimed to have nothing on its way. Such a client now gives no position, so that store is taken as one of v0.8.0 is.
 
 ## A leader that gives no position
 
@@ -43,10 +43,20 @@ It now needs two heartbeats of each region, the second after every first has bee
 That adds one such period to each cordon among stores of v0.8.0. `TestACordonNeedsTwoHeartbeatsOfALeaderThatMayHaveABacklog` shows it.
 
 No number of heartbeats is a proof. This page first said that they carry no time, which a tester showed to be wrong: each has `seen`, the last position that its sender had been told, and an honest leader 12 s late gave one from before the cordon.
-**The fix that remains** is for the replicas to keep each store's last `seen`, and give that where it says no position itself. It changes the applying of every report, and was not built. The case in `test/known` has a leader that hides the peer in fresh reports, which that would not cure.
 
 | Option | Why not |
 |---|---|
 | Refuse without `--trust-map` | Every cordon of the upgrade would need it, and so do without the store's own check of the map |
 | Order the leader to do something that shows in a report | Such a report goes ahead of the heartbeats that wait |
 | Have `RunStore` look at the Reporters of other clients | Only within one process, where the simulator has 600 |
+
+## The position that a heartbeat had seen
+
+From version 9 the replicas keep the `seen` of each store's last report, and list it. For a leader that gives no position itself, no heartbeat counts until that has passed the moment at which the cordon began to count, and the count begins again if it falls back.
+Then two are needed, as before. The first was sent in time, and the second was also made in time, since a Reporter's backlog keeps one heartbeat of a region.
+
+**Cost.** One more word is stored for each message of reports. A cordon among such leaders waits for up to two more of a leader's messages, of any region. A store that never raises its `seen`, against the API's rule, now holds cordons up, and the command names it.
+
+**Tests.** `TestACordonCountsNoHeartbeatThatHadSeenOnlyEarlierPositions` and `TestTheListHasWhatAStoresLastReportHadSeen`.
+
+**Still open** for a leader with several links of which only some are late, if a prompt one has spoken last at every look. `go run ./test/known PN8` shows it. Only a position for each region would be a proof, at 8 bytes a region on the path of every heartbeat.

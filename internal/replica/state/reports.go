@@ -26,7 +26,7 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 		return
 	}
 	if c.leader != 0 {
-		c.unheard = !m.stores.Hear(s, c.leader)
+		c.unheard = !m.hear(s, c.leader, c.seen)
 		return
 	}
 	reports, first := m.batch.Reports, len(m.breaks)
@@ -45,6 +45,15 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 		}
 	}
 	c.breaks = m.breaks[first:]
+}
+
+// hear notes a report of a leader's, and says whether that store is registered.
+func (m *Machine) hear(s rules.Step, leader, seen uint64) bool {
+	registered := m.stores.Hear(s, leader)
+	if registered && s.Version >= rules.Version9 {
+		m.registry.NoteSeen(s, leader, seen)
+	}
+	return registered
 }
 
 // isPlain reports whether r is a short heartbeat in which check would find nothing to refuse and no store to look up.
@@ -117,7 +126,7 @@ func (m *Machine) check(s rules.Step, pieces []region.Report, heard *uint64) err
 
 func (m *Machine) checkStores(s rules.Step, r *region.Report, heard *uint64) error {
 	if r.Leader != *heard {
-		if !m.stores.Hear(s, r.Leader) {
+		if !m.hear(s, r.Leader, r.Seen) {
 			return rules.UnknownStore(r.Leader)
 		}
 		*heard = r.Leader

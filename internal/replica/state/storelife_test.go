@@ -98,3 +98,17 @@ func TestAStoresNewProcessHasSaidNothingOfItsReports(t *testing.T) {
 	register(2)
 	require.Zero(t, l.listed(4).GetReportsAfter())
 }
+
+func TestTheListHasWhatAStoresLastReportHadSeen(t *testing.T) {
+	l := newLog(t)
+	r := region.Report{Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}
+	for _, report := range []struct {
+		short        bool
+		seen, listed uint64
+	}{{false, 2, 2}, {true, 3, 3}, {true, 2, 2}, {true, 1 << 40, 1}} {
+		r.Short, r.Seen = report.short, report.seen
+		l.announce(r)
+		l.reload()
+		require.Equal(t, report.listed, l.listed(1).GetLastSeen())
+	}
+}

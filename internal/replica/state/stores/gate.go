@@ -72,6 +72,7 @@ func (t *Table) Refound(how Founding) {
 	for _, s := range t.sorted {
 		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{disowns: s.disowns}
 		s.mapCheck, s.reportsAfter = nil, 0
+		s.lastSeen.Store(0)
 		t.await(s)
 	}
 	// A backup that has no store says nothing of them, so the operator's word stands.
