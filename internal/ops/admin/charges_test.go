@@ -58,3 +58,15 @@ func TestABodyOfManyShortQueriesPaysForEachBeforeItIsDecoded(t *testing.T) {
 	}
 	require.Zero(t, charged(t, sized, `{"queries":[{"id":1}]}`, http.StatusNotFound))
 }
+
+func TestARequestThatFailsBeforeItIsAReadPaysAllTheSame(t *testing.T) {
+	answering := func(status int) func() http.Handler {
+		return func() http.Handler {
+			return paced(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		}
+	}
+	for _, status := range []int{http.StatusTemporaryRedirect, http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound} {
+		require.Greater(t, charged(t, answering(status), "{}", status), 100*time.Microsecond, status)
+	}
+	require.Zero(t, charged(t, answering(http.StatusOK), "{}", http.StatusOK), "a read pays for itself")
+}

@@ -135,12 +135,32 @@ func (s *Server) Serve(ctx context.Context) {
 	s.listener.Serve(ctx, paced(s.routes), s.config.Logger)
 }
 
-// paced has requests wait for a turn. Those for JSON have one as reads.
+// paced has requests wait for a turn. Those for JSON have one as reads, unless they fail before that. So each that fails
+// has one at its end, but for overload, which is refused only after a turn or a wait.
 func paced(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasPrefix(r.URL.Path, jsonPrefix) {
 			port.PaceRequest(r.Context(), requestCost, requestPatience)
+			next.ServeHTTP(w, r)
+			return
 		}
-		next.ServeHTTP(w, r)
+		answer := &statusNoted{ResponseWriter: w}
+		next.ServeHTTP(answer, r)
+		if answer.status >= http.StatusMultipleChoices && answer.status != http.StatusTooManyRequests {
+			port.PayForRefusal(r)
+		}
 	})
 }
+
+type statusNoted struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w *statusNoted) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap is for http.ResponseController.
+func (w *statusNoted) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -45,12 +45,17 @@ const (
 
 // RefuseForOverload answers a request on Web once that has been paid for, so that a crowd which retries at once is paced too.
 func RefuseForOverload(w http.ResponseWriter, r *http.Request, cause string) {
+	PayForRefusal(r)
+	http.Error(w, "overloaded: "+cause, http.StatusTooManyRequests)
+}
+
+// PayForRefusal is PaceRequest for a request that fails, and whose body may be unread.
+func PayForRefusal(r *http.Request) {
 	unread := int64(drainedBytes)
 	if r.ContentLength >= 0 {
 		unread = min(r.ContentLength, unread)
 	}
 	PaceRequest(r.Context(), refusalCost+time.Duration(unread)*drainByteCost, refusalPatience)
-	http.Error(w, "overloaded: "+cause, http.StatusTooManyRequests)
 }
 
 // PaceRequest has a request on Web wait for its turn in the budget, or else for a spare one.
