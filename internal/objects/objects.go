@@ -158,6 +158,15 @@ func (p Path) Get(ctx context.Context) (content []byte, version string, err erro
 	return content, version, p.explain(err)
 }
 
+// Stat returns the object's version, and the second in which the server took it. A missing one's version is empty.
+func (p Path) Stat(ctx context.Context) (version string, written time.Time, _ error) {
+	info, err := p.core.StatObject(ctx, p.bucket, p.name, minio.StatObjectOptions{})
+	if err = p.explain(err); errors.Is(err, os.ErrNotExist) {
+		return "", time.Time{}, nil
+	}
+	return info.ETag, info.LastModified, err
+}
+
 // Swap writes a short object if it still has a version that Get gave, and returns its new one. Otherwise that is ErrChanged.
 func (p Path) Swap(ctx context.Context, version string, content []byte) (string, error) {
 	options := minio.PutObjectOptions{SendContentMd5: true}

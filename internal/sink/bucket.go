@@ -7,8 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -60,6 +58,9 @@ type writerNote struct {
 	Restored string `json:"restored,omitempty"`
 	// Step rises with each of the run's writes of it. One follows each file of changes, so a bucket that has lost a file has an earlier step.
 	Step int `json:"step,omitempty"`
+	// Seal is Marked's, and Follows the stem of the run's last file before that.
+	Seal    objectSeal `json:"seal,omitzero"`
+	Follows string     `json:"follows,omitempty"`
 }
 
 func (b *bucket) ForPart(index int) (Destination, bool) { return b.part(index), true }
@@ -104,7 +105,7 @@ func (b *bucket) Open(ctx context.Context, run region.Timestamp, owns func() err
 		if err := b.abort(ctx, last); err != nil {
 			return err
 		}
-		b.marked, b.own, b.version = last.Marked, writerNote{Run: run, Marked: last.Marked, Restored: b.source.Lineage.stamp()}, version
+		b.marked, b.own, b.version = last.Marked, writerNote{Run: run, Marked: last.Marked, Seal: last.Seal, Follows: last.Follows, Restored: b.source.Lineage.stamp()}, version
 		return b.saveWriter(ctx)
 	})
 }
@@ -116,10 +117,18 @@ func (b *bucket) abort(ctx context.Context, of writerNote) error {
 	return b.dir.Join(of.File).Abort(ctx, of.Upload)
 }
 
-// saveWriter reads it first, since some servers meet any condition on an object that is gone.
-func (b *bucket) saveWriter(ctx context.Context) error {
+// checkWriter fails unless writerObject is as the run left it.
+func (b *bucket) checkWriter(ctx context.Context) error {
 	if _, version, err := b.dir.Join(writerObject).Get(ctx); err != nil || version != b.version {
 		return cmp.Or(err, objects.ErrChanged)
+	}
+	return nil
+}
+
+// saveWriter reads it first, since some servers meet any condition on an object that is gone.
+func (b *bucket) saveWriter(ctx context.Context) error {
+	if err := b.checkWriter(ctx); err != nil {
+		return err
 	}
 	b.own.Step++
 	content, _ := json.Marshal(b.own) // It has only numbers and text.
@@ -137,46 +146,9 @@ func (*bucket) Covers(region.Change) bool  { return true }
 func (b *bucket) String() string { return b.dir.String() }
 func (b *bucket) left() holding  { return holding{Through: b.arrived.Marked} }
 
-func (b *bucket) holds(ctx context.Context, wanted holding) (found holding, _ error) {
-	err := b.retry(ctx, func() error {
-		last, _, err := b.readWriter(ctx)
-		found.Through = last.Marked
-		if err != nil || !found.lacks(wanted) {
-			return err
-		}
-		// A successor is judged by the note, so the files can only count against it.
-		shown, _, err := b.shownMarker(ctx, last.Marked)
-		found.Through = min(shown, last.Marked)
-		return err
-	})
-	return found, err
-}
-
-// shownMarker is a folder's. It lists every file, so it is asked for only when the note is in doubt.
-func (b *bucket) shownMarker(ctx context.Context, noted region.Timestamp) (marker region.Timestamp, alone bool, _ error) {
-	names, err := b.dir.List(ctx, "0", math.MaxInt)
-	for _, name := range slices.Backward(names) {
-		if strings.HasSuffix(name, ".resolved") {
-			var last Line
-			text, _, err := b.dir.Join(name).Get(ctx)
-			_ = json.Unmarshal(text, &last) // A reader may just have deleted it.
-			return cmp.Or(last.Resolved, noted), len(names) == 1, err
-		}
-	}
-	return noted, false, err
-}
-
-func (b *bucket) lastFiled(ctx context.Context) (marker region.Timestamp, alone bool, _ error) {
-	err := b.retry(ctx, func() (err error) {
-		marker, alone, err = b.shownMarker(ctx, 0)
-		return err
-	})
-	return marker, alone, err
-}
-
-func (b *bucket) lowerNote(ctx context.Context, marked region.Timestamp) error {
-	b.marked, b.own.Marked = marked, marked
-	return b.write(ctx, func() error { return b.saveWriter(ctx) })
+func (b *bucket) holds(ctx context.Context, _ holding) (holding, error) {
+	found, err := b.sight(ctx)
+	return holding{Through: found.noted}, err
 }
 
 func (b *bucket) Write(ctx context.Context, changes []region.Change) (err error) {
@@ -194,13 +166,15 @@ func (b *bucket) Sync(ctx context.Context, resolved region.Timestamp) error {
 			return err
 		}
 	}
-	b.own.Marked = max(b.own.Marked, resolved)
-	return b.write(ctx, func() error {
-		if err := b.saveWriter(ctx); err != nil {
+	if err := b.write(ctx, func() error { return cmp.Or(b.checkSeal(ctx), b.checkWriter(ctx)) }); err != nil {
+		return err
+	}
+	if resolved > b.own.Marked {
+		if err := b.note(ctx, resolved); err != nil {
 			return err
 		}
-		return b.checkID(ctx)
-	})
+	}
+	return b.retry(ctx, func() error { return b.checkID(ctx) })
 }
 
 func (b *bucket) Mark(ctx context.Context, resolved region.Timestamp) error {
@@ -254,6 +228,9 @@ func firstLines(lines []byte, length int) []byte {
 func (b *bucket) begin(ctx context.Context, extension string) (objects.Path, error) {
 	name := fileName(b.own.Run, b.files, extension)
 	file := b.dir.Join(name)
+	if err := b.checkSeal(ctx); err != nil {
+		return file, err
+	}
 	upload, err := file.Begin(ctx)
 	if err != nil {
 		return file, err
@@ -286,7 +263,7 @@ func (b *bucket) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if found.Run != b.own.Run || found.Step < b.arrived.Step {
-		return backoff.Permanent(fmt.Errorf("%w: another sink has taken %s over, or it has been removed or put back", errInterrupted, b.dir))
+		return b.interrupted()
 	}
 	b.version = version
 	return nil

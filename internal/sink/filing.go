@@ -3,51 +3,95 @@ package sink
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
 // filing is a destination of files, which readers may delete. Its note says how far it went.
 type filing interface {
 	readable
-	// lastFiled returns the marker in its last such file, or 0 if it has none, and whether that is its only file.
-	lastFiled(ctx context.Context) (marker region.Timestamp, alone bool, _ error)
-	// lowerNote is given a timestamp that is not past the note. Marked then returns it too.
-	lowerNote(ctx context.Context, marked region.Timestamp) error
+	// sight disturbs no sink.
+	sight(ctx context.Context) (sighting, error)
+	// goOnFrom makes reach an open run's sealed note, which Marked then returns. found is from after Open.
+	goOnFrom(ctx context.Context, found sighting, reach region.Timestamp) error
+	// vouching names what the operator deletes in a copy, to have its note believed.
+	vouching() string
 }
 
-// settleNote has a run drop no change as a repeat for which only the note speaks, since a copy that was made beside a sink can
-// lack the files before its note. The note is lowered, or a later run would believe it once readers had deleted the files.
-func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) error {
-	to, is := s.to.(filing)
-	if !is {
+// checkNotes refuses a copy before any of its parts is written, and notes what After was given for.
+func (s *Sink) checkNotes(ctx context.Context, saved client.NamedSubscription) error {
+	if _, is := s.To.(filing); !is {
 		return nil
 	}
-	fallen, err := s.hasFallenBack(ctx, checkpoint, s.held)
-	if err != nil || !fallen && to.left().Through <= checkpoint {
-		return err
+	for part, held := range ofParts(saved) {
+		to, checkpoint := s.partOf(saved, part).(filing), saved.Checkpoint
+		if len(saved.Parts) > 0 {
+			checkpoint = saved.Parts[part].Checkpoint
+		}
+		found, err := to.sight(ctx)
+		if err != nil {
+			return err
+		}
+		s.firstNoted = append(s.firstNoted, found.noted)
+		word := s.After
+		if saved.WithContents && word <= saved.Checkpoint {
+			word = 0 // No marker has that timestamp.
+		}
+		if _, err := found.reach(word, max(checkpoint, held.Through)); err != nil {
+			return s.refuseCopy(ctx, saved, to, err)
+		}
 	}
-	marker, alone, err := to.lastFiled(ctx)
+	return nil
+}
+
+// settleNote has an open run go on from where its destination is sure to reach. It returns After, if that still speaks of the destination.
+func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) (word region.Timestamp, _ error) {
+	to, is := s.to.(filing)
+	if !is {
+		return s.After, nil
+	}
+	found, err := to.sight(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	lacks := fallen && marker != 0 && marker < checkpoint
-	// Readers may have deleted all but some old marker. Only without parts does the operator say how far they have got.
-	if deleted := marker == 0 || alone && marker < s.After; deleted && !lacks && (s.After == 0 || len(s.listed.Parts) > 1) {
-		marker = to.left().Through
+	if found.noted == s.firstNoted[s.part] && !s.listed.WithContents {
+		word = s.After
 	}
-	if noted := to.left().Through; noted > checkpoint {
-		err = to.lowerNote(ctx, min(max(marker, checkpoint, s.held.Through), noted))
+	reach, err := found.reach(word, max(checkpoint, s.held.Through))
+	if err != nil {
+		return 0, s.refuseCopy(ctx, s.listed, to, err)
 	}
-	if err != nil || !lacks {
-		return err
+	return word, to.goOnFrom(ctx, found, reach)
+}
+
+func (s *Sink) refuseCopy(ctx context.Context, saved client.NamedSubscription, to filing, cause error) error {
+	vouch := "delete its " + to.vouching()
+	if len(saved.Parts) > 0 {
+		vouch += ", and every other part's"
 	}
-	var ifSound string
-	if len(s.listed.Parts) <= 1 {
-		ifSound = fmt.Sprintf("If it is no copy, and its sink only stopped before that checkpoint's marker, give --after %d. ", checkpoint)
+	refusal := fmt.Errorf("%s is a copy, and %w. If it was made while no sink ran, %s. Otherwise it may lack changes", to, cause, vouch)
+	if errors.Is(cause, errHole) {
+		return fmt.Errorf("%w: if no reader has come to that file, delete it and all later ones, and start the sink again. Or else %s", refusal, fillGap(0))
 	}
-	lowest, err := s.lowestMarker(ctx, s.listed, max(len(s.listed.Parts), 1))
-	return cmp.Or(err, fmt.Errorf("the checkpoint is a backup's, and the last marker in %s is from before it. If readers have deleted later ones, "+
-		"delete that too, and give --after its last marker that they had, or the lowest of any part's. %sOtherwise it is a copy that lacks changes: %s", to, ifSound, fillGap(lowest)))
+	advice, err := s.fillFiling(ctx, saved)
+	return cmp.Or(err, fmt.Errorf("%w: %s", refusal, advice))
+}
+
+// fillFiling is fillGap from where every part of a filing is sure to reach.
+func (s *Sink) fillFiling(ctx context.Context, saved client.NamedSubscription) (string, error) {
+	shown, noted := untold, untold
+	for part := range ofParts(saved) {
+		found, err := s.partOf(saved, part).(filing).sight(ctx)
+		if err != nil {
+			return "", err
+		}
+		shown, noted = min(shown, found.shown()), min(noted, found.noted)
+	}
+	if shown == 0 && noted != 0 {
+		return fmt.Sprintf("take the lowest last marker that its readers have had, or %d if that is lower, and %s", noted, fillGapFrom("that")), nil
+	}
+	return fillGap(shown), nil
 }

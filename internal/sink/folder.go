@@ -4,12 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -21,8 +19,6 @@ const (
 	fileBytes     = 64 << 20
 	stagingPrefix = ".staging-"
 	partPrefix    = "part-"
-	// markedDir has a folder named for the last timestamp that was synced, since readers may read and delete every file.
-	markedDir = ".marked"
 )
 
 // folder writes files of lines, whose names sort in the order in which they appear.
@@ -38,6 +34,8 @@ type folder struct {
 	run, marked, noted               region.Timestamp
 	files                            int
 	id                               uint64
+	// seal is the name of the note's, once the run has found that it holds.
+	seal string
 
 	// file is nil between two.
 	file    *os.File
@@ -47,10 +45,6 @@ type folder struct {
 
 func partName(index int) string { return fmt.Sprintf("%s%02d", partPrefix, index) }
 
-func fileName(run region.Timestamp, number int, extension string) string {
-	return fmt.Sprintf("%020d-%010d.%s", run, number, extension)
-}
-
 // ForPart gives each part a folder, since the names of two writers' files would not sort in the order in which they appear.
 func (f *folder) ForPart(index int) (Destination, bool) { return f.part(index), true }
 
@@ -58,7 +52,7 @@ func (f *folder) part(index int) *folder {
 	return &folder{root: f.root, dir: filepath.Join(f.root, partName(index)), subscription: f.subscription, source: f.source, id: f.id}
 }
 
-func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
+func (f *folder) Open(ctx context.Context, run region.Timestamp, owns func() error) error {
 	if err := f.checkID(); err != nil {
 		return err
 	}
@@ -85,9 +79,10 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 			err = removeStaging(other)
 		}
 	}
-	f.marked, f.noted = f.shownMarker(entries), f.lastMarker(entries)
+	found, errNote := f.sight(ctx)
+	f.marked, f.noted, f.seal = found.noted, found.noted, ""
 	_, errStamp := f.checkStamp() // Another's sink may have begun before this one had fenced it.
-	return cmp.Or(err, errStamp)
+	return cmp.Or(err, errNote, errStamp)
 }
 
 // drafts is where the run works once it has published so many files.
@@ -96,55 +91,9 @@ func (f *folder) drafts(files int) string { return filepath.Join(f.staging, strc
 func (f *folder) String() string { return f.dir }
 func (f *folder) left() holding  { return holding{Through: f.noted} }
 
-func (f *folder) holds(_ context.Context, wanted holding) (holding, error) {
-	entries, err := os.ReadDir(f.dir)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return holding{}, err
-	}
-	found := holding{Through: f.lastMarker(entries)}
-	if found.lacks(wanted) {
-		found.Through = f.shownMarker(entries)
-	}
-	return found, f.checkID()
-}
-
-// lastMarker returns 0 if there is no trace of one. Older folders lack markedDir, or did not sync it.
-func (f *folder) lastMarker(entries []os.DirEntry) region.Timestamp {
-	last := f.filedMarker(entries)
-	notes, _ := os.ReadDir(filepath.Join(f.dir, markedDir))
-	for _, note := range notes {
-		number, _ := strconv.ParseUint(note.Name(), 10, 64)
-		last = max(last, region.Timestamp(number))
-	}
-	return last
-}
-
-// shownMarker goes by the files while any marker is left. A copy that was made while a sink wrote can have a later note, and lack the files between.
-func (f *folder) shownMarker(entries []os.DirEntry) region.Timestamp {
-	return cmp.Or(f.filedMarker(entries), f.lastMarker(entries))
-}
-
-func (f *folder) lastFiled(context.Context) (marker region.Timestamp, alone bool, _ error) {
-	entries, err := os.ReadDir(f.dir)
-	files := slices.DeleteFunc(slices.Clone(entries), func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), ".") })
-	return f.filedMarker(entries), len(files) == 1, err
-}
-
-func (f *folder) lowerNote(_ context.Context, marked region.Timestamp) error {
-	f.marked, f.noted = marked, marked
-	return f.explain(f.note(marked))
-}
-
-func (f *folder) filedMarker(entries []os.DirEntry) region.Timestamp {
-	var last Line
-	for _, entry := range slices.Backward(entries) {
-		if filepath.Ext(entry.Name()) == ".resolved" {
-			text, _ := os.ReadFile(filepath.Join(f.dir, entry.Name()))
-			_ = json.Unmarshal(text, &last)
-			break
-		}
-	}
-	return last.Resolved
+func (f *folder) holds(ctx context.Context, _ holding) (holding, error) {
+	found, err := f.sight(ctx)
+	return holding{Through: found.noted}, err
 }
 
 func (f *folder) Marked() region.Timestamp { return f.marked }
@@ -183,47 +132,12 @@ func (f *folder) Sync(_ context.Context, resolved region.Timestamp) error {
 			return err
 		}
 	}
-	return f.explain(f.note(resolved))
-}
-
-// note adds an entry to markedDir, and then removes those that it had.
-func (f *folder) note(resolved region.Timestamp) error {
-	resolved = max(resolved, f.noted)
-	draft, dir, name := filepath.Join(f.drafts(f.files), markedDir), filepath.Join(f.dir, markedDir), fmt.Sprint(uint64(resolved))
-	if _, err := os.Stat(f.drafts(f.files)); err != nil {
-		return err
-	}
-	// The parents are not made again, since they may have been a mount.
-	if err := os.Mkdir(dir, 0o777); err == nil {
-		if err := syncDir(f.dir); err != nil {
-			return err
-		}
-	} else if !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	earlier, err := os.ReadDir(dir)
-	if err != nil || slices.ContainsFunc(earlier, func(e os.DirEntry) bool { return e.Name() == name }) {
-		return err
-	}
-	if err := os.Mkdir(draft, 0o777); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, filepath.Join(dir, name)); err != nil {
-		return err
-	}
-	if err := syncDir(dir); err != nil {
-		return err
-	}
-	f.noted = resolved
-	for _, entry := range earlier {
-		_ = os.Remove(filepath.Join(dir, entry.Name())) // Otherwise the next marker does.
-	}
-	return nil
+	return f.raiseNote(resolved)
 }
 
 func (f *folder) Mark(_ context.Context, resolved region.Timestamp) error {
-	if err := f.note(resolved); err != nil {
-		return f.explain(err)
+	if err := f.raiseNote(resolved); err != nil {
+		return err
 	}
 	if err := f.begin(); err != nil {
 		return err
@@ -243,12 +157,18 @@ func (f *folder) begin() (err error) {
 }
 
 func (f *folder) publish(extension string) error {
-	file, name := f.file, filepath.Join(f.dir, fileName(f.run, f.files+1, extension))
-	f.file, f.written = nil, 0
-	if err := errors.Join(f.buffer.Flush(), file.Sync(), checkNamed(file), file.Close()); err != nil {
+	// The file goes into the folder that was checked, though another has taken its path since.
+	dir, err := os.OpenRoot(f.dir)
+	if err != nil {
 		return f.explain(err)
 	}
-	if err := os.Rename(file.Name(), name); err != nil {
+	defer dir.Close()
+	file, draft := f.file, filepath.Join(filepath.Base(f.staging), strconv.Itoa(f.files), "next")
+	f.file, f.written = nil, 0
+	if err := errors.Join(f.buffer.Flush(), file.Sync(), f.checkSeal(), checkNamed(file), file.Close()); err != nil {
+		return f.explain(err)
+	}
+	if err := dir.Rename(draft, fileName(f.run, f.files+1, extension)); err != nil {
 		return f.explain(err)
 	}
 	if err := syncDir(f.dir); err != nil {

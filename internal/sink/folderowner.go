@@ -25,12 +25,15 @@ const idDir = ".id"
 // stampName has one entry, whose name is the stamp of a Lineage.
 const stampName = ".restored"
 
-func (f *folder) Check(_ context.Context, source Source) error {
+func (f *folder) Check(ctx context.Context, source Source) error {
 	f.source = source.byParts()
 	if _, err := f.checkStamp(); err != nil {
 		return err
 	}
-	markers := f.lastMarkers(f.parts())
+	markers, err := f.lastMarkers(ctx, f.parts())
+	if err != nil {
+		return err
+	}
 	if err := source.checkMarked("parts of "+f.root, markers[:f.parts()]); err != nil {
 		return err
 	}
@@ -89,15 +92,17 @@ func (f *folder) hasOwner() bool {
 func (f *folder) parts() int { return len(f.source.Cuts) + 1 }
 
 // lastMarkers has one for each of so many parts and any others in the folder, or 0 for a part that has had none.
-func (f *folder) lastMarkers(parts int) (markers []region.Timestamp) {
-	whole, _ := os.ReadDir(f.root)
-	for index := range region.MaxSubscriptionParts {
+func (f *folder) lastMarkers(ctx context.Context, parts int) (markers []region.Timestamp, _ error) {
+	whole, err := f.sight(ctx)
+	for index := 0; err == nil && index < region.MaxSubscriptionParts; index++ {
 		part := f.part(index)
-		if entries, err := os.ReadDir(part.dir); err == nil || index < parts {
-			markers = append(markers, max(part.lastMarker(entries), f.lastMarker(whole)))
+		if _, absent := os.Stat(part.dir); absent == nil || index < parts {
+			var found sighting
+			found, err = part.sight(ctx)
+			markers = append(markers, max(found.noted, whole.noted))
 		}
 	}
-	return markers
+	return markers, err
 }
 
 // mayAdopt judges a folder that has been written, and does not say by which source: it is from before v0.7.0, or was copied without ownerDir.

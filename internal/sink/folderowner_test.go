@@ -51,18 +51,21 @@ func TestAFolderThatHasOnlyANameKeepsItsOwner(t *testing.T) {
 }
 
 func TestAFolderKnowsItsLastMarkerFromEitherTrace(t *testing.T) {
-	for _, removed := range []string{"*.resolved", ".marked/*"} {
+	// The note is a timestamp, a seal, and the sign that it has one.
+	for removed, entries := range map[string]int{"*.resolved": 1, ".marked/*": 3} {
 		config := sink.Config{URL: t.TempDir()}
 		for _, marked := range []region.Timestamp{0, 7} {
 			to, _, err := config.Destination()
 			require.NoError(t, err)
 			require.NoError(t, to.Open(t.Context(), marked, owner))
 			require.Equal(t, marked, to.Marked())
-			require.NoError(t, to.Mark(t.Context(), 7))
+			require.NoError(t, to.Mark(t.Context(), marked+7))
 			names, err := filepath.Glob(filepath.Join(config.URL, removed))
 			require.NoError(t, err)
-			require.Len(t, names, 1, "only the other trace may be left")
-			require.NoError(t, os.Remove(names[0]))
+			require.Len(t, names, entries, "only the other trace may be left")
+			for _, name := range names {
+				require.NoError(t, os.Remove(name))
+			}
 		}
 	}
 }

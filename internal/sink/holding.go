@@ -35,7 +35,6 @@ type readable interface {
 	// left is how far it went when Open or the last write returned.
 	left() holding
 	// holds reads how far it goes now, and disturbs no sink. It need not look for markers if it has none that wanted could need.
-	// If it has less than is wanted, it claims only what it is sure of.
 	holds(ctx context.Context, wanted holding) (holding, error)
 }
 
@@ -117,26 +116,27 @@ func (s *Sink) checkHoldings(ctx context.Context, saved client.NamedSubscription
 	return s.compare(ctx, saved, together(ofParts(saved), apart))
 }
 
-// readPart takes the first for all, if they are not read apart.
-func (s *Sink) readPart(ctx context.Context, saved client.NamedSubscription, part int, wanted holding) (holding, error) {
+// partOf counts a subscription without parts as one.
+func (s *Sink) partOf(saved client.NamedSubscription, part int) Destination {
 	to := s.To
 	if len(saved.Parts) > 0 {
 		to, _ = to.ForPart(part)
 	}
-	return to.(readable).holds(ctx, wanted)
+	return to
 }
 
-// lowestMarker returns the last that each of so many parts shows.
-func (s *Sink) lowestMarker(ctx context.Context, saved client.NamedSubscription, parts int) (region.Timestamp, error) {
-	lowest := untold
-	for part := range parts {
-		found, err := s.readPart(ctx, saved, part, holding{Through: untold})
-		if err != nil {
-			return 0, err
-		}
-		lowest = min(lowest, found.Through)
+// readPart takes the first for all, if they are not read apart.
+func (s *Sink) readPart(ctx context.Context, saved client.NamedSubscription, part int, wanted holding) (holding, error) {
+	return s.partOf(saved, part).(readable).holds(ctx, wanted)
+}
+
+// adviseFilling says how to go on with a destination that has gone back.
+func (s *Sink) adviseFilling(ctx context.Context, saved client.NamedSubscription) (string, error) {
+	if _, is := s.To.(filing); is {
+		return s.fillFiling(ctx, saved)
 	}
-	return lowest, nil
+	found, err := s.readPart(ctx, saved, 0, holding{Through: untold})
+	return fillGap(found.Through), err
 }
 
 func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, wanted []holding) error {
@@ -151,22 +151,27 @@ func (s *Sink) compare(ctx context.Context, saved client.NamedSubscription, want
 	if !wentBack {
 		return nil
 	}
-	lowest, err := s.lowestMarker(ctx, saved, len(wanted))
+	advice, err := s.adviseFilling(ctx, saved)
 	if err != nil {
 		return err
 	}
 	return fmt.Errorf("%s has lost changes that it had acknowledged, or is an older copy, so later markers would pass a gap: "+
-		"if a newer copy exists, give that as --to. Otherwise %s", s.To, fillGap(lowest))
+		"if a newer copy exists, give that as --to. Otherwise %s", s.To, advice)
 }
+
+const afresh = "create the subscription again with --contents, and send it to a new destination"
 
 // fillGap says how to go on with a destination whose lowest last marker is before the checkpoint.
 func fillGap(lowest region.Timestamp) string {
-	const afresh = "create the subscription again with --contents, and send it to a new destination"
 	if lowest == 0 || lowest == untold {
 		return afresh
 	}
-	return fmt.Sprintf("create a spare subscription with --after %d, to keep that history. Only if that works, drop this one, "+
-		"create it again with the same keys, parts and --after, give a sink that --after too, and drop the spare. Or else %s", lowest, afresh)
+	return fillGapFrom(fmt.Sprint(uint64(lowest)))
+}
+
+func fillGapFrom(marker string) string {
+	return fmt.Sprintf("create a spare subscription with --after %s, to keep that history. Only if that works, drop this one, "+
+		"create it again with the same keys, parts and --after, give a sink that --after too, and drop the spare. Or else %s", marker, afresh)
 }
 
 // checkContinues refuses a destination, once it is open, that holds less than it did at the run's checkpoint.
@@ -193,7 +198,7 @@ func (s *run) checkContinues(ctx context.Context, checkpoint region.Timestamp) e
 		topic.resume(s.held.trail())
 	}
 	if !found.lacks(wanted[own]) {
-		return s.settleNote(ctx, checkpoint)
+		return nil
 	}
 	if err := s.compare(ctx, s.listed, wanted); err != nil {
 		return err

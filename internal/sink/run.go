@@ -22,6 +22,8 @@ type run struct {
 	// listed is the whole subscription, as last seen.
 	listed client.NamedSubscription
 	marked region.Timestamp
+	// covered is the destination's Marked as the run began.
+	covered region.Timestamp
 	// held is the most that the destination is known to have held at a checkpoint.
 	held holding
 	// token is taken only once, so that a sink that has been replaced cannot take the subscription back.
@@ -60,16 +62,21 @@ func (s *run) takeOver(ctx context.Context, now client.NamedSubscription) (_ cli
 	return s.move(ctx, now, s.token)
 }
 
-func (s *run) send(life context.Context, options client.SubscribeOptions) error {
-	group, ctx := errgroup.WithContext(life)
-	options.Name, options.ManualCheckpoint, options.ResolvedEvery = s.Name, true, s.ResolvedEvery
+// shaped has a feed give changes as the destination and the format need them.
+func (s *run) shaped(options client.SubscribeOptions) client.SubscribeOptions {
 	options.OnLost = func(err error) { s.Logger.Warn("lost the feed server; trying again", "error", err) }
 	// A feed may repeat a change after a later one, and compaction would keep that.
 	_, options.Deduplicate = s.to.(*kafka)
 	if s.Format.Debezium {
 		options.Deduplicate, options.PreviousValues = true, true
 	}
-	feed, err := s.Client.Subscribe(ctx, options)
+	return options
+}
+
+func (s *run) send(life context.Context, options client.SubscribeOptions) error {
+	group, ctx := errgroup.WithContext(life)
+	options.Name, options.ManualCheckpoint, options.ResolvedEvery = s.Name, true, s.ResolvedEvery
+	feed, err := s.Client.Subscribe(ctx, s.shaped(options))
 	if err != nil {
 		return err
 	}
@@ -98,7 +105,15 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	if err := s.timed(func() error { return s.checkContinues(ctx, saved.Checkpoint) }); err != nil {
 		return err
 	}
-	s.marked, s.held.Began = max(s.marked, s.to.Marked()), run
+	word, err := s.settleNote(ctx, saved.Checkpoint)
+	if err != nil {
+		return err
+	}
+	s.covered = s.to.Marked()
+	if err := s.refill(ctx, word, saved.Checkpoint); err != nil {
+		return err
+	}
+	s.marked, s.held.Began = max(s.marked, s.covered), run
 	return s.saveHolding(ctx, saved)
 }
 
@@ -130,17 +145,14 @@ func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubsc
 
 // pass gives the destination all that comes, and keeps saved at the last checkpoint for which that was synced.
 func (s *run) pass(ctx context.Context, waiting *queue, saved *client.NamedSubscription) error {
-	for covered := s.to.Marked(); ; {
+	for {
 		batch, size, err := waiting.take(ctx)
-		// The destination is ahead of the checkpoint after a restore, or if a sink has ended between the two.
-		batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp <= covered && s.to.Covers(c) || s.Format.omits(c) })
-		if err == nil && len(batch.Changes) > 0 {
-			err = s.timed(func() error { return s.to.Write(ctx, batch.Changes) })
+		if err == nil {
+			err = s.write(ctx, batch.Changes)
 		}
 		if err != nil {
 			return err
 		}
-		s.changes.Add(uint64(len(batch.Changes)))
 		s.bytes.Add(uint64(size))
 		// Contents are sent again until the checkpoint has risen, so the first timestamp itself is never marked.
 		if batch.Resolved > saved.Checkpoint {
@@ -149,6 +161,19 @@ func (s *run) pass(ctx context.Context, waiting *queue, saved *client.NamedSubsc
 			}
 		}
 	}
+}
+
+// write leaves out what the destination already has. That is ahead of the checkpoint after a restore, or if a sink has ended between the two.
+func (s *run) write(ctx context.Context, changes []region.Change) error {
+	changes = slices.DeleteFunc(changes, func(c region.Change) bool { return c.Timestamp <= s.covered && s.to.Covers(c) || s.Format.omits(c) })
+	if len(changes) == 0 {
+		return nil
+	}
+	if err := s.timed(func() error { return s.to.Write(ctx, changes) }); err != nil {
+		return err
+	}
+	s.changes.Add(uint64(len(changes)))
+	return nil
 }
 
 func (s *run) resolve(ctx context.Context, saved *client.NamedSubscription, resolved region.Timestamp) error {

@@ -69,6 +69,8 @@ type Sink struct {
 	feeds atomic.Int32
 	// idleAt is the subscription's count of takeovers when keepAlive last found it out of use.
 	idleAt atomic.Pointer[uint64]
+	// firstNoted has each part's note as it was at the start, if the destination is a filing.
+	firstNoted []region.Timestamp
 }
 
 // Stats are a sink's figures since it started.
@@ -178,6 +180,9 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 		return err
 	}
 	if err := s.checkHoldings(ctx, saved); err != nil {
+		return err
+	}
+	if err := s.checkNotes(ctx, saved); err != nil {
 		return err
 	}
 	if err := s.awaitFeed(ctx, saved); err != nil {

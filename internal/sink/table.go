@@ -50,7 +50,10 @@ type table struct {
 	filled region.Timestamp
 	// files stands for those that it had when it was last added up.
 	files int64
-	audit *audit
+	// counted is how many keys the range had at countedAt. Counting them can outlast an idle session, so the next run need not.
+	counted   int64
+	countedAt region.Timestamp
+	audit     *audit
 	// endAudit is nil until a run has begun.
 	endAudit func()
 
@@ -162,11 +165,17 @@ func (t *table) checkUntotalled(ctx context.Context) error {
 	if err := t.session.ask(ctx, t.fill(untotalled), &rows); err != nil || rows < 0 {
 		return t.explain(err)
 	}
-	keys, err := t.source.Count(ctx, t.resolved)
-	if err == nil && keys != rows {
+	if t.countedAt != t.resolved {
+		keys, err := t.source.Count(ctx, t.resolved)
+		if err != nil {
+			return err
+		}
+		t.counted, t.countedAt = keys, t.resolved
+	}
+	if t.counted != rows {
 		return t.rowsDiffer()
 	}
-	return err
+	return nil
 }
 
 func (t *table) rowsDiffer() error {

@@ -8,8 +8,9 @@
 | GA3 | `--after` for the lowest part excused another's gap | Any `--after` turned the check off | Only one that reaches the part's own checkpoint does |
 | GA4 | Once a reader had deleted the copy's files, its note was believed over `--after`, and after a refusal | With no file, the note stood for the last marker | Without parts, `--after` counts and the note does not. A refusal lowers the note first |
 
-**Cost.** A reader that has left one old marker may have to delete it after a restore. A sound folder whose sink had stopped between a checkpoint and its marker is refused too (GA8), since it looks like such a copy. The refusal names the `--after` with which it goes on. With parts, that skips what the lower ones have yet to send, so it is given only without them.
+Those fixes left GA4 for a copy with parts or with no `--after`, and brought [GA9](GA6-GA9.md). They also refused a sound folder whose sink had stopped between a checkpoint and its marker, since it looked like such a copy (GA8).
 
-**Tests.** `TestANoteIsNotBelievedOfAFolderWhoseMarkerIsBeforeTheCheckpoint` has GA4. GA2 and GA3 were shown only by the tester's cases.
+**Fix.** All three, and the fixes above, were replaced by [one rule](../subscriptions/sealed-notes.md), whose page has its cost and what is left.
 
-**Still open.** A copy with no marker's file is exactly a sound folder whose reader has deleted everything, which must go on. So its note is believed if it has parts, or is given no `--after`. Nor is a copy with the very newest note compared with its files, outside a restore. Never believing the note would repeat changes behind their markers after every restore. This place has had four fixes: what would end it is a layout in which the sink, and not the reader, deletes the files. `go run ./test/known GA4` shows it.
+**Tests.** GA2: `TestTheAdviceForALiveCopyFillsEveryPart`. GA3: `TestAnAfterForTheLowestPartExcusesNoOther`. GA4: `TestALiveCopyStaysRefusedOnceItsReaderHasDeletedItsFiles` and `TestThirdPartyALiveCopyOfABucketIsRefusedThoughItsFilesAreGone`.
+GA8: `TestAFolderGetsNothingAgainAfterARestore`, whose last marker is before the backup's checkpoint, and `TestEveryShortHistoryOfAFolder`.

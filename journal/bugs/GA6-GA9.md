@@ -1,10 +1,14 @@
-# GA6, GA9: two faults that the last fixes of sinks brought
+# GA6, GA9: two faults that earlier fixes of sinks brought
 
-**Found by** a model acting as a tester. **Both are open,** and neither loses a change. `go run ./test/known GA6 GA9` shows them.
+**Found by** a model acting as a tester. Neither lost a change.
 
-| ID | Cause | To try |
-|---|---|---|
-| GA6 | [JU1](JU1.md)'s count of the range leaves the session with PostgreSQL idle, and each retry counts again | Keep the count across retries |
-| GA9 | A [refusal](GA2-GA4.md) lowers the note of a part that was sound, so the lowest `--after` sends that part its changes again | The note has been changed four times, each with a new fault. It needs another rule, not a fifth change |
+| | How it showed | Cause | Fix |
+|---|---|---|---|
+| GA6 | A sink never started on a table of v0.8.0, if PostgreSQL ended idle sessions sooner than the range could be read | [JU1](JU1.md)'s count left the session idle, and each retry counted again | The count is kept with its timestamp |
+| GA9 | After a refusal, its own advice sent a sound part its changes again | [The refusal](GA2-GA4.md) lowered that part's note | [Sealed notes](../subscriptions/sealed-notes.md): that folder is not refused, and no refusal writes |
 
-The fixes stay, since what they ended lost changes silently.
+Keeping the session busy was not built: it needs a timer, and a pooler or firewall may have another limit.
+
+**Cost.** GA6 still logs one lost connection.
+
+**Tests.** `TestThirdPartyTableCountsTheRangeOnlyOnce`, and for GA9 `TestAFolderGetsNothingAgainAfterARestore` and the model's "a sound folder is refused".

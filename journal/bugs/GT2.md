@@ -12,3 +12,6 @@ Reading this found a loss beside it: a note that was doubted stayed in place, so
 **Cost.** A reader that leaves several old files, or a marker which is newer than another part's last, still gets repeats after a restore. That looks exactly like NS5's copy, for which believing the note would lose changes. Telling a copy by its inode was rejected, since those are reused.
 
 **Test.** `TestAnOldMarkerThatAReaderHasLeftBringsNoChangeBack` and `TestANoteThatWasDoubtedHidesNothingFromTheNextSink`.
+
+**What failed.** The tester's case went on failing now and then. In nine runs that logged the markers it failed once: in the only run in which the marker that was left was newer than the other part's last, as the cost above says.
+[Sealed notes](../subscriptions/sealed-notes.md) replaced this fix, and its cost. `TestNorDoesAnyOtherFileThatAReaderHasLeft` leaves several files.

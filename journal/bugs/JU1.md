@@ -14,7 +14,20 @@
 
 **What failed.** A table of v0.8.0 has no total, and was believed as it was found. This page said that no fix could do better. A tester showed that the checkpoint holds the contents at the table's timestamp, so the first start now counts those and the rows: `TestThirdPartyTableWithNoTotalIsComparedWithTheRange`. That costs one reading of the range, and misses changed values, since an operator may have filled the table with other timestamps.
 
-That release's folders, buckets and topics are still believed. A crash leaves their last marker behind the checkpoint just as a loss does, and readers and retention remove what lies between.
+## Folders, buckets and topics of v0.8.0
+
+They were believed, since a crash leaves their last marker behind the checkpoint just as a loss does. But the two need not be told apart. No marker covers what lies between, so a run now reads that from the history and sends it again, before anything else.
+If the history is gone it refuses, and names the `--after` with which a sound one goes on. Refusing in every case would have stopped sound upgrades.
+
+**Cost.** A sink of v0.8.0 that was killed between a checkpoint and its marker repeats that interval's changes. If it then stayed down for longer than the retention window, it needs `--after` once.
+
+**Tests.** `TestAFolderThatIsBehindItsCheckpointIsFilled`, `TestAFolderThatCanNoLongerBeFilledIsRefused` and `TestATopicOfTheLastReleaseThatIsBehindItsCheckpointIsFilled`.
+
+**Still believed.**
+
+- One with no marker. That release kept no record of where a subscription began, so there is nowhere to send from, and a new destination that was given `--after` looks the same. `go run ./test/known JU1` shows it.
+- A topic with parts. Its marker nearly always trails a checkpoint, and one part would mark it while another was being filled.
+- A copy that was made in mid-write. Its note has no [seal](../subscriptions/sealed-notes.md).
 
 ## Rows that change under a running sink
 

@@ -35,8 +35,8 @@ These were weighed by argument. Only the last was built.
 
 ## What is not proved
 
-- A destination of v0.8.0 has no bookmark, and is believed the first time.
-- Readers delete files, so a copy that has the very newest note and lacks files passes ([GA4](../bugs/GA2-GA4.md)). So does a part's path on MinIO that is emptied between the read and the write of its note.
+- A destination of v0.8.0 has no bookmark. It is [filled from its last marker](../bugs/JU1.md), if it has one.
+- A copy's note can be later than its files, so [notes are sealed](sealed-notes.md), which has its own list.
 - A topic has [its own list](kafka-trails.md#what-is-not-proved).
 
 ## What failed

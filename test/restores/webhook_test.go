@@ -18,7 +18,8 @@ import (
 // The receiver has had more than the backup knows, and in a trial it still has its live sink.
 func TestAWebhookGetsNothingFromABackupsCheckpointUnasked(t *testing.T) { restoreASink(t, false) }
 
-func TestNorDoesAFolderWhoseReaderHasLeftOneOldMarker(t *testing.T) { restoreASink(t, true) }
+// A folder knows how far it went, whatever its reader has left.
+func TestAFolderGetsNothingAgainAfterARestore(t *testing.T) { restoreASink(t, true) }
 
 func restoreASink(t *testing.T, inFolder bool) {
 	t.Parallel()
@@ -56,14 +57,15 @@ func restoreASink(t *testing.T, inFolder bool) {
 			require.NoError(t, os.Remove(name))
 		}
 	}
-	_, await := c.SinkLog(to.Flags...)
-	await("give --after its last marker")
-	if inFolder {
-		await("a copy that lacks changes: create a spare subscription")
+	var word []string
+	if !inFolder {
+		_, await := c.SinkLog(to.Flags...)
+		await("give --after its last marker")
+		word = append(word, fmt.Sprint("--after=", last))
 	}
 
 	before := to.Read()[0]
-	running = c.StartSink(to, fmt.Sprint("--after=", last))
+	running = c.StartSink(to, word...)
 	to.AwaitMarkers(t, store.Put(nil, []byte("c")))
 	require.NoError(t, running.Process.Kill())
 	c.StartSink(to)

@@ -87,6 +87,7 @@ func TestANoteThatWasDoubtedHidesNothingFromTheNextSink(t *testing.T) {
 	marker := filepath.Join(filepath.Dir(f.files[0]), "00000000000000000001-0000000001.resolved")
 	require.NoError(t, os.WriteFile(marker, fmt.Appendf(nil, "{\"resolved\":\"%d\"}\n", f.lowest), 0o600))
 	f.remove(f.files[:lacking])
+	replaceByACopy(t, filepath.Dir(marker))
 	f.store.Reading.Lock()
 	running, await := f.SinkLog(append(f.to.Flags, fmt.Sprint("--after=", f.lowest))...)
 	await("part=0")
@@ -95,6 +96,13 @@ func TestANoteThatWasDoubtedHidesNothingFromTheNextSink(t *testing.T) {
 	f.store.Reading.Unlock()
 	f.remove([]string{marker})
 	require.True(t, f.sendsTheChange())
+}
+
+// Here it is not the part's only file, nor older than the other part's last.
+func TestNorDoesAnyOtherFileThatAReaderHasLeft(t *testing.T) {
+	f := stopWithOnePartAhead(t)
+	f.remove(f.files[slices.IndexFunc(f.files, func(name string) bool { return filepath.Ext(name) == ".jsonl" }):])
+	require.False(t, f.sendsTheChange(fmt.Sprint("--after=", f.lowest)))
 }
 
 // The folder's one marker, if it has any, is older than the checkpoint, and its note later. It may be a sound one, or a copy that lacks the change.

@@ -14,8 +14,8 @@ import (
 )
 
 // A sink of v0.8.0 saves no bookmark, for which an empty one stands.
-func TestJU1_AFolderOfTheLastReleaseThatWentBackIsRefused(t *testing.T) {
-	sendToACopy(t, func(c *harness.Rig, _, _ string) {
+func TestJU1_AFolderOfTheLastReleaseThatWentBackToBeforeItsFirstMarkerIsRefused(t *testing.T) {
+	sendToACopy(t, func(c *harness.Rig) {
 		resumed, err := c.Client.ResumeSubscription(t.Context(), "out")
 		require.NoError(t, err)
 		save := resumed.Renewal(resumed.FencingToken, resumed.Checkpoint)
@@ -24,10 +24,10 @@ func TestJU1_AFolderOfTheLastReleaseThatWentBackIsRefused(t *testing.T) {
 	})
 }
 
-func TestJU1_Control(t *testing.T) { sendToACopy(t, func(*harness.Rig, string, string) {}) }
+func TestJU1_Control(t *testing.T) { sendToACopy(t, func(*harness.Rig) {}) }
 
 // sendToACopy requires that a sink stops at a copy of its folder which lacks a change.
-func sendToACopy(t *testing.T, prepare func(c *harness.Rig, dir, copied string)) {
+func sendToACopy(t *testing.T, prepare func(c *harness.Rig)) {
 	c, _, store := harness.StartFed(t, "", 1)
 	c.Quarry("subscription", "create", "out")
 	dir, copied := filepath.Join(t.TempDir(), "changes"), filepath.Join(t.TempDir(), "copy")
@@ -39,9 +39,10 @@ func sendToACopy(t *testing.T, prepare func(c *harness.Rig, dir, copied string))
 		_ = running.Wait()
 	}
 	send()
-	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
-	send()
-	prepare(c, dir, copied)
+	for _, name := range []string{".id", ".subscription"} {
+		require.NoError(t, os.CopyFS(filepath.Join(copied, name), os.DirFS(filepath.Join(dir, name))))
+	}
+	prepare(c)
 	running, _ := c.SinkLog("--to", copied)
 	written, ended := store.Put(nil, []byte("k")), make(chan struct{})
 	go func() { _ = running.Wait(); close(ended) }()

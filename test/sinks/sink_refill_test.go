@@ -1,0 +1,74 @@
+package sinks
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/test/harness"
+)
+
+// passAsTheLastRelease moves the checkpoint on, as a sink of v0.8.0 did whose destination has since gone back. An empty bookmark stands for none.
+func passAsTheLastRelease(c *harness.Rig, to region.Timestamp) {
+	resumed, err := c.Client.ResumeSubscription(c.T.Context(), "out")
+	require.NoError(c.T, err)
+	save := resumed.Renewal(resumed.FencingToken, to)
+	save.Destination, save.Bookmark = resumed.Destination, []byte{0}
+	require.NoError(c.T, harness.ErrorOf(c.Client.RenewSubscription(c.T.Context(), save)))
+}
+
+func TestAFolderThatIsBehindItsCheckpointIsFilled(t *testing.T) {
+	f := newReadFolder(t)
+	f.stop()
+	f.readAndDelete()
+	passAsTheLastRelease(f.Rig, f.write("b", "y"))
+	f.start()
+	f.goesOn()
+}
+
+func TestAFolderThatCanNoLongerBeFilledIsRefused(t *testing.T) {
+	f := newReadFolder(t)
+	f.stop()
+	checkpoint := f.store.Timestamp()
+	passAsTheLastRelease(f.Rig, checkpoint)
+	f.Quarry("subscription", "retention", "1s")
+	require.Eventually(t, func() bool {
+		feed, err := f.Client.Subscribe(t.Context(), client.SubscribeOptions{After: checkpoint - 1})
+		if err == nil {
+			_ = feed.Close()
+		}
+		return errors.Is(err, client.ErrExpired)
+	}, harness.Patience, 50*time.Millisecond)
+	after := fmt.Sprint(uint64(checkpoint))
+	f.isRefused("give --after " + after)
+	f.stop()
+	f.start("--after=" + after)
+	f.goesOn()
+}
+
+func TestATopicOfTheLastReleaseThatIsBehindItsCheckpointIsFilled(t *testing.T) {
+	t.Parallel()
+	c, _, store := harness.StartFed(t, "", 1)
+	c.Quarry("subscription", "create", "out")
+	b := startLossyBroker(t, 1)
+	to := harness.Destination{Flags: []string{"--to", b.url()}}
+	running := c.StartSink(to)
+	require.Eventually(t, b.hasMarker, harness.Patience, 10*time.Millisecond)
+	require.NoError(t, running.Process.Kill())
+	_ = running.Wait()
+	lost := store.Put([]byte("v"), []byte("a"))
+	passAsTheLastRelease(c, lost)
+	c.StartSink(to)
+	last := store.Put([]byte("v"), []byte("b"))
+	require.Eventually(t, func() bool { return c.Checkpoint() >= last }, harness.Patience, 10*time.Millisecond)
+	headers := b.headers()
+	at := slices.Index(headers, fmt.Sprint("quarry-timestamp=", uint64(lost)))
+	require.GreaterOrEqual(t, at, 0)
+	require.Less(t, slices.Max(headers[:at]), fmt.Sprint("quarry-resolved=", uint64(lost)))
+}
