@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,18 +78,18 @@ func (t *topic) readBack(ctx context.Context, brokers *kgo.Client, all []kmsg.Me
 	var unended atomic.Pointer[error]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
-	for _, one := range trails {
-		for number, own := range one {
-			in := partition{t, int32(number), brokers.Broker(int(all[number].Leader))}
-			group.Go(func() error {
-				err := in.checkWitness(ctx, own, ends[in.number])
-				if errors.Is(err, errUnended) {
-					unended.Store(&err)
-					return nil // Another witness may show a loss.
+	for number, witnesses := range byPartition(trails) {
+		in := &rereading{partition: partition{t, int32(number), brokers.Broker(int(all[number].Leader))}}
+		group.Go(func() error {
+			for _, own := range witnesses {
+				if err := in.checkWitness(ctx, own, ends[in.number]); errors.Is(err, errUnended) {
+					unended.Store(&err) // Another witness may show a loss.
+				} else if err != nil {
+					return err
 				}
-				return err
-			})
-		}
+			}
+			return nil
+		})
 	}
 	if err := group.Wait(); err != nil || unended.Load() == nil {
 		return err
@@ -96,11 +97,42 @@ func (t *topic) readBack(ctx context.Context, brokers *kgo.Client, all []kmsg.Me
 	return *unended.Load()
 }
 
-// checkWitness passes if no record has the offset, in a partition that is long enough: retention or compaction has removed it.
-func (p partition) checkWitness(ctx context.Context, own witness, end int64) error {
-	if own.Print == 0 {
-		return nil
+// byPartition returns the witnesses that stand for records, in the order of those.
+func byPartition(trails []trail) map[int][]witness {
+	all := map[int][]witness{}
+	for _, one := range trails {
+		for number, own := range one {
+			if own.Print != 0 {
+				all[number] = append(all[number], own)
+			}
+		}
 	}
+	for _, witnesses := range all {
+		slices.SortFunc(witnesses, func(a, b witness) int { return cmp.Compare(a.End, b.End) })
+	}
+	return all
+}
+
+// rereading keeps what it last fetched of a partition, from start up to next, since a group's witnesses lie close together.
+type rereading struct {
+	partition
+	start, next int64
+	records     []*kgo.Record
+}
+
+func (p *rereading) fetch(ctx context.Context, from int64, bytes int32) (records []*kgo.Record, next int64, err error) {
+	if from < p.start || from >= p.next {
+		if records, next, err = p.partition.fetch(ctx, from, bytes); err != nil {
+			return nil, 0, err
+		}
+		p.start, p.next, p.records = from, next, records
+	}
+	first, _ := slices.BinarySearchFunc(p.records, from, func(r *kgo.Record, offset int64) int { return cmp.Compare(r.Offset, offset) })
+	return p.records[first:], p.next, nil
+}
+
+// checkWitness passes if no record has the offset, in a partition that is long enough: retention or compaction has removed it.
+func (p *rereading) checkWitness(ctx context.Context, own witness, end int64) error {
 	const oneBatch = 1
 	found, _, err := p.fetch(ctx, own.End-1, oneBatch)
 	switch {
@@ -118,7 +150,7 @@ func (p partition) checkWitness(ctx context.Context, own witness, end int64) err
 }
 
 // checkCommitted reads on from a record to the end of its transaction.
-func (p partition) checkCommitted(ctx context.Context, record *kgo.Record, end int64) error {
+func (p *rereading) checkCommitted(ctx context.Context, record *kgo.Record, end int64) error {
 	const abortKey = "\x00\x00\x00\x00"
 	for at := record.Offset + 1; at < end; {
 		later, next, err := p.fetch(ctx, at, searchBytes)
