@@ -16,7 +16,8 @@ import (
 const (
 	createProgress = "CREATE TABLE %s (copy regclass PRIMARY KEY, resolved bigint NOT NULL, id bigint NOT NULL, source text NOT NULL, writer bigint NOT NULL)"
 	createCopy     = "CREATE TABLE %s (key bytea PRIMARY KEY, value bytea NOT NULL, commit_timestamp bigint NOT NULL)"
-	addTotal       = "ALTER TABLE %s ADD total numeric, ADD totalled bigint, ADD restored text NOT NULL DEFAULT ''"
+	// addTotal gives way, since every other sink and reader of the table waits behind it.
+	addTotal = "SET LOCAL lock_timeout = '1s'; ALTER TABLE %s ADD total numeric, ADD totalled bigint, ADD restored text NOT NULL DEFAULT ''"
 	// creationLock is the advisory lock under which sinks that start together create tables.
 	creationLock = 0x717561727279
 )
