@@ -109,6 +109,9 @@ func (b *backlog) coalesce() {
 // next says what the next message may hold, and whether it would gain nothing from waiting. Announcements go
 // ahead of heartbeats unless one message takes all, or all but a long split, and is likely to be answered soon.
 func (b *backlog) next(late bool) (_ contents, fills bool) {
+	if b.startsWithLongSplit() {
+		return announcements, true
+	}
 	if c := contentsOf(len(b.queue), b.announced); b.filed == 0 && (c != heartbeats|announcements || !late && b.isBrief()) {
 		return c, len(b.queue) >= frameReports
 	}
@@ -119,14 +122,19 @@ func (b *backlog) next(late bool) (_ contents, fills bool) {
 	return heartbeats, b.filed >= frameReports
 }
 
-// isBrief reports whether the queue has at most a message's worth of reports, if a split or merge counts as one.
-// Filing thousands of pieces would take ten times as long as sending the heartbeats before them.
+// isBrief reports whether the queue is at most a message's worth, or nearly all the pieces of long splits. Filing
+// those would take ten times as long as sending the rest.
 func (b *backlog) isBrief() bool {
-	count := 0
-	for end := len(b.queue); end > 0 && count <= frameReports && len(b.queue) > frameReports; count++ {
+	changes, most := 0, max(frameReports, len(b.queue)/4)
+	for end := len(b.queue); end > 0 && changes <= most && len(b.queue) > most; changes++ {
 		end -= int(b.queue[end-1].piece) + 1
 	}
-	return count <= frameReports
+	return changes <= most
+}
+
+// startsWithLongSplit reports whether the queue's first message is one split or merge, and nothing else.
+func (b *backlog) startsWithLongSplit() bool {
+	return len(b.queue) > frameReports && b.queue[frameReports].piece == frameReports
 }
 
 // messageLength returns how many of count reports the first message takes.
@@ -162,8 +170,13 @@ func (b *backlog) take(n int, buffer []queued) []queued {
 		buffer, b.queue = b.queue[:n], buffer
 	case len(b.queue) == n:
 		buffer, b.queue, b.announced = b.queue, buffer, 0
+	case b.startsWithLongSplit() && n > len(b.queue)/2:
+		buffer, b.queue, b.announced = b.queue[:n], append(buffer, b.queue[n:]...), b.announced-n
+		clear(buffer[n:][:len(b.queue)])
 	default:
-		buffer, b.queue = append(buffer, b.queue[:n]...), b.queue[n:]
+		buffer = append(buffer, b.queue[:n]...)
+		clear(b.queue[:n])
+		b.queue = b.queue[n:]
 		b.announced -= countFull(buffer)
 	}
 	return buffer

@@ -194,3 +194,33 @@ func TestALongSplitFollowsAFewHeartbeatsWithoutBeingFiled(t *testing.T) {
 		require.Len(t, b.takeMessage(), first)
 	}
 }
+
+func TestALongSplitLeavesInTheQueuesOwnMemoryHoweverLateAnswersAre(t *testing.T) {
+	var b backlog
+	for i, piece := range split(0, 8) {
+		b.add(&queued{Report: piece, piece: int32(i), inGroup: true})
+	}
+	for id := range uint64(frameReports + 1) {
+		b.add(heartbeatOf(5000+id, 1))
+	}
+	first := &b.queue[0]
+	next, _ := b.next(true)
+	require.Equal(t, announcements, next)
+	message := b.take(len(b.peek()), nil)
+	require.Len(t, message, 1000)
+	require.Same(t, first, &message[0])
+	next, _ = b.next(true)
+	require.Equal(t, heartbeats, next)
+	require.EqualValues(t, 5000, b.takeMessage()[0].ID)
+}
+
+func TestALongBufferServesTheNextSplitWithNothingOfTheLast(t *testing.T) {
+	l := newLongBuffer[int](2, 10)
+	first := append(l.grow([]int{1}, 3), 2, 3, 4)
+	require.Equal(t, []int{1, 2, 3, 4}, first)
+	l.keep(first)
+	second := l.grow([]int{5}, 9)
+	require.Same(t, &first[0], &second[0])
+	require.Equal(t, []int{5, 0, 0, 0}, second[:4])
+	require.NotSame(t, &first[0], &l.grow([]int{6}, 9)[0])
+}

@@ -167,7 +167,7 @@ func (r *Reporter) Announce(pieces []region.Report, tag uint64) error {
 	err := r.admit(len(pieces))
 	if err == nil {
 		// Growing a piece at a time would take most of a long split's time here.
-		r.backlog.queue = slices.Grow(r.backlog.queue, len(pieces))
+		r.backlog.queue = longReports.grow(r.backlog.queue, len(pieces))
 		for i := range pieces {
 			r.backlog.add(&queued{Report: pieces[i], tag: tag, piece: int32(i), inGroup: len(pieces) > 1})
 		}
@@ -368,7 +368,7 @@ func (r *Reporter) resume() {
 // deliver answers each of a message's reports as judge says, and requeues the ones wanted in full.
 func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	r.delivering.Lock()
-	answers := slices.Grow(f.answers, len(f.reports))
+	answers := longAnswers.grow(f.answers, len(f.reports))
 	r.mu.Lock()
 	for i := range f.reports {
 		q := &f.reports[i]

@@ -48,13 +48,13 @@ func messagesWorth(reports []queued) int {
 var spareFrames = sync.Pool{New: func() any { return new(frame) }}
 
 func (f *frame) encode() []byte {
-	// Fresh memory costs more than encoding does, so a long split gets about what it needs, at once.
+	// A long split gets about the room that it needs, at once.
 	const usualBesideKeys = 32
 	bytes := 0
 	for i := 0; i < len(f.reports) && f.counts > 1; i++ {
 		bytes += len(f.reports[i].Range.Start) + len(f.reports[i].Range.End) + usualBesideKeys
 	}
-	encoder := wire.ReportEncoder{Buf: slices.Grow(f.body[:0], bytes)}
+	encoder := wire.ReportEncoder{Buf: longBody.grow(f.body[:0], bytes)}
 	for i := range f.reports {
 		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
 	}
@@ -188,14 +188,18 @@ func (f *frame) tellPaths(answers []Answer) {
 	}
 }
 
-// recycle empties f and keeps it for another message, unless it is unusually large.
+// recycle empties f and keeps it for another message, or its buffers if they are unusually large.
 func (f *frame) recycle() {
-	if max(cap(f.reports), cap(f.answers)) <= keptReports {
-		clear(f.reports)
-		clear(f.answers)
-		*f = frame{reports: f.reports[:0], body: wire.Recycle(f.body), answers: f.answers[:0]}
-		spareFrames.Put(f)
+	if max(cap(f.reports), cap(f.answers)) > keptReports {
+		longReports.keep(f.reports)
+		longAnswers.keep(f.answers)
+		longBody.keep(f.body)
+		return
 	}
+	clear(f.reports)
+	clear(f.answers)
+	*f = frame{reports: f.reports[:0], body: wire.Recycle(f.body), answers: f.answers[:0]}
+	spareFrames.Put(f)
 }
 
 func (f *frame) answered(body []byte, err error) {

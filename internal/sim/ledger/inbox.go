@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -100,12 +101,22 @@ func (in *Inbox) Sending(reports []region.Report, due time.Time, notice bool) (f
 			note.slot = int32(slot)
 		} else {
 			note.startLen, note.endLen, note.peerCount = uint16(len(r.Range.Start)), uint16(len(r.Range.End)), uint16(len(r.Peers))
+			n.makeRoom(r, len(reports)-i)
 			n.keys = append(append(n.keys, r.Range.Start...), r.Range.End...)
 			n.peers = append(n.peers, r.Peers...)
 		}
 		n.sent.add(note)
 	}
 	return in.lastTag + 1 - uint64(len(reports))
+}
+
+// makeRoom is for so many reports like r. Growing a piece at a time would take milliseconds of a long split's wait.
+func (n *Notes) makeRoom(r *region.Report, count int) {
+	const mostAhead = 4 << 20
+	if bytes := len(r.Range.Start) + len(r.Range.End); cap(n.keys)-len(n.keys) < bytes {
+		n.keys = slices.Grow(n.keys, min(bytes*count*9/8, mostAhead))
+	}
+	n.peers = slices.Grow(n.peers, len(r.Peers)*count)
 }
 
 // Skipped notes heartbeats that fell due and will never be sent.
