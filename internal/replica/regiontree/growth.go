@@ -40,6 +40,8 @@ type growth struct {
 	spans, bytes, freedBytes uint64
 	// kept is the price of what it adds to the holdings, and replaced at most that of what it takes out of them.
 	kept, replaced uint64
+	// keyBytes is the length of its longest key.
+	keyBytes int
 	// skips says that its ID has no used one beside it, and joins that it has two.
 	skips, joins bool
 }
@@ -62,7 +64,7 @@ func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
 	}
 	o, g := &t.overlap, &t.growth
 	newStart, newEnd := bit(!o.sameStart), bit(!o.sameEnd)
-	*g = growth{spans: newStart + newEnd, freedBytes: o.innerKeyBytes}
+	*g = growth{spans: newStart + newEnd, freedBytes: o.innerKeyBytes, keyBytes: max(len(r.Range.Start), len(r.Range.End))}
 	g.bytes = g.spans*spanPrice + newStart*t.keyPrice(r.Range.Start) + newEnd*t.keyPrice(r.Range.End)
 	g.kept, g.replaced = g.bytes, o.narrowPrice
 	// Looking at the neighbours would slow the first load of a map, and a few runs cost nothing.
@@ -86,7 +88,7 @@ func (t *Tree) checkAllowance(store uint64, g *growth) error {
 			"or left too many IDs unused between those that it reports", store)
 	}
 	if t.rules >= Rules5 && g.kept > g.replaced {
-		return t.checkHoldings(store, g.kept-g.replaced)
+		return t.checkHoldings(store, g)
 	}
 	return nil
 }

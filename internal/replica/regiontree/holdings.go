@@ -53,15 +53,21 @@ func (t *Tree) withinClaim(b *book, g *growth) bool {
 	return t.rules >= Rules5 && !g.skips && b.holdings+g.kept <= b.claim+g.replaced
 }
 
-// mostHoldings leaves a quarter of the allowance free, from cluster version 9. A heartbeat is never refused, and may give
-// any region a list of 32 bytes, which is a quarter of spanPrice.
-func (t *Tree) mostHoldings() uint64 { return t.limits.allowance - t.limits.allowance/4*bit(t.bounded) }
+// mostHoldings leaves room for lists of peers, from cluster version 9. A heartbeat is never refused, and may give any region a list
+// of 32 bytes. So it is the price of six million spans with such keys, whose shared prefixes take less than they pay for.
+func (t *Tree) mostHoldings(keyBytes int) uint64 {
+	const allowancePerSpan, usualKeyBytes = 178, 30
+	if !t.bounded {
+		return t.limits.allowance
+	}
+	return t.limits.allowance * uint64(spanPrice+min(keyBytes, usualKeyBytes)) / allowancePerSpan
+}
 
-// checkHoldings refuses to let a store add bytes to the map that it has no room for.
-func (t *Tree) checkHoldings(store, bytes uint64) error {
+// checkHoldings refuses to let a store add to the map what it has no room for.
+func (t *Tree) checkHoldings(store uint64, g *growth) error {
 	// Other stores may have used the IDs that it skipped.
 	runs := min(t.tombstones.skipped[store], uint64(t.tombstones.runs.count))
-	if t.stores.book(store).holdings+runs*runPrice+bytes > t.mostHoldings() {
+	if t.stores.book(store).holdings+runs*runPrice+g.kept-g.replaced > t.mostHoldings(g.keyBytes) {
 		return fmt.Errorf("store %d holds as much of the map as one store may: merge its regions or move them to other stores, "+
 			"and reset the keys of gaps that it has left, or all keys if it has left many IDs unused", store)
 	}

@@ -166,6 +166,7 @@ func (s *piecesSum) addGrowth(t *Tree, piece *region.Report, joined bool) error 
 	s.growth.bytes += t.growth.bytes - paid
 	s.growth.kept += t.growth.kept - paid
 	s.growth.replaced += t.growth.replaced
+	s.growth.keyBytes = max(s.growth.keyBytes, t.growth.keyBytes)
 	s.growth.skips = s.growth.skips || t.growth.skips
 	return t.checkAllowance(piece.Leader, &s.growth)
 }
