@@ -196,7 +196,7 @@ func (t *Tree) disown(id, tag uint32) {
 	n := t.edit(id)
 	p := t.page(n.parent)
 	at := p.find(id)
-	t.draft.remove(&p, max(at, 1))
+	t.draft.remove(&p, max(at, 1), max(at, 1)+1)
 	if at == 0 {
 		t.draft.headers[0].slot = p.headers[1].slot
 	}

@@ -180,17 +180,28 @@ func (p *page) insert(old *page, i, shared int, keys [][]byte, slots []uint32) {
 	}
 }
 
-// remove makes p a copy of old without key i.
-func (p *page) remove(old *page, i int) {
+// remove makes p a copy of old without keys [from, to).
+func (p *page) remove(old *page, from, to int) {
 	p.reset()
-	p.addRun(old, 0, i)
-	if i+1 < len(old.headers) {
-		// The next key inherits the part of its prefix that only the removed key spelled out.
-		gone := old.headers[i]
-		inherited := max(old.headers[i+1].shared, gone.shared) - gone.shared
-		p.suffixes = append(p.suffixes, old.suffixes[old.offset(i):][:inherited]...)
-		p.addRun(old, i+1, len(old.headers))
-		p.headers[i].shared -= inherited
-		p.headers[i].length += inherited
+	p.addRun(old, 0, from)
+	if to == len(old.headers) {
+		return
 	}
+	// The next key inherits the part of its prefix that only the removed keys spelled out.
+	next := old.headers[to]
+	kept := next.shared
+	for _, gone := range old.headers[from:to] {
+		kept = min(kept, gone.shared)
+	}
+	start, inherited := len(p.suffixes), int(next.shared-kept)
+	p.suffixes = slices.Grow(p.suffixes, inherited)[:start+inherited]
+	for i, offset := from, start; i < to; i++ {
+		gone := old.headers[i]
+		if gone.shared < next.shared {
+			copy(p.suffixes[start+int(gone.shared-kept):], old.suffixes[offset:][:gone.length])
+		}
+		offset += int(gone.length)
+	}
+	p.addRun(old, to, len(old.headers))
+	p.headers[from].shared, p.headers[from].length = kept, next.length+uint16(inherited)
 }

@@ -26,7 +26,7 @@ func (t *Tree) renewSeparator(leaf Leaf) {
 	first := right.suffixes[:right.headers[0].length]
 	separator := first[:SharedPrefix(t.key, first)+1]
 
-	t.half.remove(&p, at)
+	t.half.remove(&p, at, at+1)
 	_, shared, _ := t.half.search(separator)
 	t.draft.insert(&t.half, at, shared, [][]byte{separator}, []uint32{old.slot})
 	t.storeOrSplit(branch, at)

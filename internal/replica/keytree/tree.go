@@ -153,12 +153,16 @@ func (v *View) reaches(id uint32, key []byte) bool {
 	return true
 }
 
-// Remove takes slot, which must still have its summary, out of its leaf.
-func (t *Tree) Remove(id Leaf, slot uint32) {
-	gone, p := t.owner.Summary(slot), t.page(id)
+// Remove takes some slots, which must still have their summaries, out of the leaf in which they follow one another.
+func (t *Tree) Remove(id Leaf, slots ...uint32) {
+	var gone Summary
+	for _, slot := range slots {
+		gone = gone.with(t.owner.Summary(slot))
+	}
 	t.Add(id, Summary{Count: Count{}.Minus(gone.Count)})
-	at := p.find(slot)
-	t.draft.remove(&p, at)
+	p := t.page(id)
+	at := p.find(slots[0])
+	t.draft.remove(&p, at, at+len(slots))
 	t.store(id, &t.draft)
 	t.Lower(id, gone.Highest)
 	if n := *t.table.At(id); n.keys == 0 && (n.previous != 0 || n.next != 0) {

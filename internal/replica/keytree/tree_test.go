@@ -265,3 +265,24 @@ func TestADiscardedLeafMayStillBeWarmed(t *testing.T) {
 	require.Less(t, f.pool.Bytes(), full/2)
 	require.NotPanics(t, func() { f.tree.Warm(f.leaves) })
 }
+
+func TestAPageLosesAnyStretchOfItsKeys(t *testing.T) {
+	keys := []string{"a", "abcd", "abce", "abcef", "abd", "abdxyz", "abdxz", "b", "ba"}
+	build := func(keys []string) (p page) {
+		last := ""
+		for _, key := range keys {
+			shared := SharedPrefix([]byte(last), []byte(key))
+			p.add(uint32(len(key)), shared, []byte(key[shared:]))
+			last = key
+		}
+		return p
+	}
+	whole := build(keys)
+	for from := range keys {
+		for to := from + 1; to <= len(keys); to++ {
+			var got page
+			got.remove(&whole, from, to)
+			require.Equal(t, build(slices.Concat(keys[:from], keys[to:])), got, "from %d to %d", from, to)
+		}
+	}
+}

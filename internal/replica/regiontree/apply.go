@@ -166,9 +166,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	t.occupy(r, slot, bytes, keys)
 	t.records.At(slot).heard.markReset(reset)
 	t.records.At(slot).heard.markUnmeasured(r.Unmeasured && t.rules >= Rules5)
-	for _, inner := range covered[1:] {
-		t.dropGap(inner)
-	}
+	t.dropGaps(covered[1:]...)
 	t.near = slot
 	for _, gap := range [...]uint32{left, right, own} {
 		t.joinGaps(gap)
@@ -256,8 +254,22 @@ func (t *Tree) count(span *record) {
 	}
 }
 
-// dropGap gives a gap's keys to the span before it.
-func (t *Tree) dropGap(slot uint32) {
+// dropGaps gives the keys of some gaps, which follow one another, to the span before them. It writes each leaf once.
+func (t *Tree) dropGaps(slots ...uint32) {
+	for len(slots) > 0 {
+		leaf, count := t.records.At(slots[0]).leaf, 1
+		for count < len(slots) && t.records.At(slots[count]).leaf == leaf {
+			count++
+		}
+		t.order.Remove(leaf, slots[:count]...)
+		for _, slot := range slots[:count] {
+			t.releaseGap(slot)
+		}
+		slots = slots[count:]
+	}
+}
+
+func (t *Tree) releaseGap(slot uint32) {
 	gap := t.records.At(slot)
 	lower(&t.stores.books[t.holderOf(gap)].holdings, gap.price())
 	t.total.Gaps--
@@ -265,7 +277,6 @@ func (t *Tree) dropGap(slot uint32) {
 	if t.isFresh(gap) {
 		t.tombstones.reported--
 	}
-	t.order.Remove(gap.leaf, slot)
 	t.records.Release(slot)
 }
 
@@ -286,6 +297,6 @@ func (t *Tree) joinGaps(slot uint32) {
 			t.records.Edit(pair[0]).heard = second.heard
 			t.tombstones.reported--
 		}
-		t.dropGap(pair[1])
+		t.dropGaps(pair[1])
 	}
 }

@@ -42,7 +42,7 @@ func (t *Tree) MassEvictions() []Eviction { return t.evictions }
 func (t *Tree) evict(r *region.Report) {
 	o, before := &t.overlap, t.total.Regions
 	if t.broad += t.broadCost(); len(o.slots) >= broadSpans {
-		t.WarmGrounds(o.slots)
+		t.warmDepartures(o.slots, t.tombstones.recent.byID)
 	}
 	for i, slot := range o.slots {
 		if i > 0 && o.wide {

@@ -27,8 +27,7 @@ type idTable struct {
 
 // idLayout says where an ID belongs.
 type idLayout struct {
-	// seeds are random, so that no choice of IDs can crowd one segment.
-	seeds [2]uint64
+	hasher
 	// mask covers the numbers of the buckets, of which there are length.
 	mask, length uint32
 }
@@ -57,16 +56,23 @@ func (b *bucket) guess(hash uint32) (slot uint32) {
 }
 
 func newIDTable(pool *slab.Pool, records *records) idTable {
-	seed := maphash.MakeSeed()
-	layout := idLayout{seeds: [2]uint64{maphash.Comparable(seed, 0), maphash.Comparable(seed, 1)}, mask: segmentBuckets - 1, length: segmentBuckets}
+	layout := idLayout{hasher: newHasher(), mask: segmentBuckets - 1, length: segmentBuckets}
 	t := idTable{idLayout: layout, records: records, buckets: slab.NewVersioned[bucket](pool)}
 	t.buckets.Grow(t.length)
 	return t
 }
 
+// hasher has random seeds, so that no choice of IDs can crowd one part of a table.
+type hasher struct{ seeds [2]uint64 }
+
+func newHasher() hasher {
+	seed := maphash.MakeSeed()
+	return hasher{[2]uint64{maphash.Comparable(seed, 0), maphash.Comparable(seed, 1)}}
+}
+
 // hash is wyhash's two folded multiplications. Unlike maphash's chain of calls, it is inlined.
-func (l *idLayout) hash(id uint64) uint32 {
-	high, low := bits.Mul64(id^l.seeds[0], id^l.seeds[1])
+func (h *hasher) hash(id uint64) uint32 {
+	high, low := bits.Mul64(id^h.seeds[0], id^h.seeds[1])
 	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
 	return uint32(high ^ low)
 }

@@ -3,6 +3,9 @@ package regiontree
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -128,6 +131,24 @@ func TestAFullStoreStaysWithinItsAllowanceWhateverItsPeers(t *testing.T) {
 	require.Equal(t, reports(0, mostPeers)[0].Roles, s.region(1).Roles)
 }
 
+// The allowance is a fiftieth of the real one, and so are the counts.
+func TestAStoreHoldsSixMillionRegionsOrThreeMillionApartWithinItsAllowance(t *testing.T) {
+	const share, batch = 50, 1000
+	for stride, regions := range map[int]int{1: 6_000_000 / share, 2: 3_000_000 / share} {
+		s := newBoundedScene(t)
+		s.tree.limits.allowance /= share
+		empty, key := s.tree.pool.Bytes(), func(n int) []byte { return fmt.Appendf(nil, "user/%025d", n) }
+		for first := 0; first < regions; first += batch {
+			require.Equal(t, batch, s.beat(region.Saved, row(batch, func(i int) region.Report {
+				r := at(uint64(1+first+i), "", 1, mostPeers)
+				r.Range = region.Range{Start: key((first + i) * stride), End: key((first+i)*stride + 1)}
+				return r
+			})))
+		}
+		require.Less(t, s.tree.pool.Bytes()-empty+20*regions*stride, int(s.tree.limits.allowance))
+	}
+}
+
 func TestAStoreThatHoldsMoreThanVersion9AllowsKeepsItAll(t *testing.T) {
 	const regions = 100
 	s := newScene(t)
@@ -174,4 +195,24 @@ func TestAQueueOfTombstonesGivesItsMemoryBack(t *testing.T) {
 			t.Fatalf("ID %d has version %d", id, got)
 		}
 	}
+}
+
+func TestQueuedIDsAgreeWithAMap(t *testing.T) {
+	rng, got, want := rand.New(rand.NewPCG(3, 4)), newQueuedIDs(), map[uint64]queued{}
+	for step := range uint32(600_000) {
+		// It fills and empties, twice. IDs 0 and 2⁶⁴-1 are among them.
+		id, filling := rng.Uint64N(40_000)-1, step/150_000%2 == 0
+		known, found := got.find(id)
+		if wanted, has := want[id]; known != wanted || found != has {
+			t.Fatalf("ID %d has %v, not %v", id, known, wanted)
+		}
+		if got.warm([]uint64{id}); filling == (rng.IntN(30) > 0) {
+			want[id] = queued{uint64(step % 2), place(step), step % 3}
+			got.set(id, want[id])
+		} else {
+			delete(want, id)
+			got.remove(id)
+		}
+	}
+	require.Equal(t, slices.Sorted(maps.Keys(want)), slices.Sorted(got.ids))
 }

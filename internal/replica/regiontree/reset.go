@@ -81,7 +81,7 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 			done.Regions++
 		}
 		if i > 0 {
-			t.dropGap(slot)
+			t.dropGaps(slot)
 		}
 	}
 	gap := t.records.Edit(slots[0])

@@ -125,7 +125,7 @@ func (t *Tree) findPasts(pieces []region.Report) []past {
 			pasts[i] = neverUsed
 			continue
 		}
-		if t.warmIDs(pieces, i); t.slotOf(id) != 0 || len(t.revoked.byID[id]) > 0 {
+		if t.warmPasts(pieces, i); t.slotOf(id) != 0 || len(t.revoked.byID[id]) > 0 {
 			continue
 		}
 		left := t.tombstones.exactVersion(id)
@@ -141,18 +141,33 @@ func (t *Tree) findPasts(pieces []region.Report) []past {
 	return pasts
 }
 
+const idGroup = 16
+
 // warmIDs fetches the buckets of the next group of pieces, if the one at place at starts a group.
 func (t *Tree) warmIDs(pieces []region.Report, at int) {
-	const group = 16
-	if at%group != 0 {
+	if at%idGroup != 0 {
 		return
 	}
-	homes := make([]uint32, 0, 2*group)
-	for i := at + group; i < min(at+2*group, len(pieces)); i++ {
+	homes := make([]uint32, 0, 2*idGroup)
+	for i := at + idGroup; i < min(at+2*idGroup, len(pieces)); i++ {
 		home := t.ids.homeOf(pieces[i].ID)
 		homes = append(homes, home, following(home))
 	}
 	t.ids.buckets.Warm(homes)
+}
+
+// warmPasts is warmIDs, and for their tombstones too.
+func (t *Tree) warmPasts(pieces []region.Report, at int) {
+	if at%idGroup != 0 {
+		return
+	}
+	t.warmIDs(pieces, at)
+	ids := make([]uint64, 0, idGroup)
+	for i := at + idGroup; i < min(at+2*idGroup, len(pieces)); i++ {
+		ids = append(ids, pieces[i].ID)
+	}
+	t.tombstones.recent.byID.warm(ids)
+	t.tombstones.older.byID.warm(ids)
 }
 
 // alike reports whether two pieces may be in one series.
@@ -169,6 +184,7 @@ func (s *piecesSum) addFollowers(t *Tree, head *region.Report, of *series) error
 		r := &followers[i]
 		price := priceOfSpan(len(r.Range.Start))
 		s.growth.bytes, s.growth.kept = s.growth.bytes+price, s.growth.kept+price
+		s.growth.keyBytes = max(s.growth.keyBytes, len(r.Range.Start))
 		if !r.Unmeasured {
 			size = size.plus(load{r.Bytes, r.Keys})
 		}

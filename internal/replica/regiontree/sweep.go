@@ -20,6 +20,9 @@ const (
 	// paidPerEntry and paidPerReshape are how fast the debt falls. A reshape adds two spans at most.
 	paidPerEntry   = 256
 	paidPerReshape = 4
+	// From cluster version 9 an entry pays paidPerMilli for the time since the last, which is a twentieth of a core
+	// however many entries there are. It pays no more than before, and leastPaid even if the log's clock stands still.
+	paidPerMilli, leastPaid = 96, 8
 	// sweepLeaves is the work of one Sweep, in about a tenth of a millisecond.
 	sweepLeaves = 8
 )
@@ -111,6 +114,15 @@ func (t *Tree) slotOf(id uint64) uint32 {
 	return 0
 }
 
+// entryPays returns what the present entry takes off the debt.
+func (t *Tree) entryPays() uint64 {
+	if !t.bounded {
+		return paidPerEntry
+	}
+	millis := min(max(t.now-t.tombstones.began, 0), paidPerEntry)
+	return uint64(min(leastPaid+millis*paidPerMilli, paidPerEntry))
+}
+
 // pay lowers the debt, and sweeps as far as that requires.
 func (t *Tree) pay(spans uint64) {
 	s := &t.sweeper
@@ -138,13 +150,10 @@ func (t *Tree) sweepLeaf() {
 	s := &t.sweeper
 	list := &s.lists[0]
 	t.swept.First(&t.order.View, list.head)
-	slots, homes := t.swept.AppendRest(make([]uint32, 0, keytree.Fanout)), make([]uint32, 0, keytree.Fanout)
+	slots := t.swept.AppendRest(make([]uint32, 0, keytree.Fanout))
 	t.records.Warm(slots)
 	t.swept.WarmNext()
-	for _, slot := range slots {
-		homes = append(homes, t.ids.home(t.ids.hash(t.records.At(slot).id)))
-	}
-	t.ids.buckets.Warm(homes)
+	t.warmDepartures(slots, list.tombstones.byID)
 	for _, slot := range slots {
 		t.sweepSpan(list, slot)
 	}

@@ -89,6 +89,28 @@ func TestEvictedRegionsCountAgainstTheirLeaderWhileThereIsDebt(t *testing.T) {
 	}
 }
 
+func TestEntriesPayForASweepByTheClockHoweverManyTheyAre(t *testing.T) {
+	grid := regionmodel.Grid{Regions: 20_000}
+	s := gridScene(t, grid, NewestRules)
+	s.bounded = true
+	s.expect("saved", cover(grid, 1<<30, 1, grid.Regions, 2))
+	paid := func(entries int, millis int64) uint64 {
+		before := s.tree.sweeper.debt
+		s.now += millis
+		for i := range entries {
+			if i%5 == 1 {
+				s.restart()
+			}
+			s.begin()
+			s.tree.End()
+		}
+		return before - s.tree.sweeper.debt
+	}
+	require.EqualValues(t, paidPerMilli+10*leastPaid, paid(10, 1))
+	require.EqualValues(t, paidPerEntry, paid(1, 1000))
+	require.EqualValues(t, leastPaid, paid(1, -5))
+}
+
 // wideTraffic makes messages for a grid: wide reports, reports that fill their ranges again, and
 // heartbeats, many of them from regions that have been evicted.
 type wideTraffic struct {

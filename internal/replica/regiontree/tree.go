@@ -173,14 +173,14 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 func (t *Tree) Pace() { t.paced = true }
 
 // BoundMemory has the present entry keep the tombstones within their room, and leave room in each store's allowance
-// for its lists of peers. It is a rule of cluster version 9.
+// for its lists of peers, and pay the sweep's debt by the clock. It is a rule of cluster version 9.
 func (t *Tree) BoundMemory() { t.bounded = true }
 
 // End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers, roles or presence
 // it changed, perhaps with repeats. They are valid until the next Begin.
 func (t *Tree) End() (rerouted []uint64) {
 	if t.now != 0 {
-		t.pay(paidPerEntry)
+		t.pay(t.entryPays())
 		t.endCycleIfDue()
 		if t.rules >= Rules6 {
 			t.compact(compactionsPerEntry)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
@@ -63,7 +64,7 @@ func (t *Tree) WarmStores(ids []uint64) {
 // WarmHistory fetches the room for the former states of so many records, some way ahead.
 func (t *Tree) WarmHistory(count int) { t.records.WarmHistory(count) }
 
-// WarmGrounds fetches the leaves and the IDs of some slots, whose records have been fetched. That is what it takes to explain or evict them.
+// WarmGrounds fetches the leaves and the IDs of some slots, whose records have been fetched. That is what it takes to explain them.
 func (t *Tree) WarmGrounds(hints []Hint) {
 	leaves, homes := t.warming[0][:0], t.warming[1][:0]
 	for _, slot := range hints {
@@ -73,4 +74,15 @@ func (t *Tree) WarmGrounds(hints []Hint) {
 	t.ids.buckets.Warm(homes)
 	t.order.Warm(leaves)
 	t.warming[0], t.warming[1] = leaves, homes
+}
+
+// warmDepartures fetches what it takes for a leaf's worth of spans, whose records have been fetched, to leave the map for a queue of tombstones.
+func (t *Tree) warmDepartures(slots []uint32, queue *queuedIDs) {
+	ids, homes := make([]uint64, 0, keytree.Fanout), make([]uint32, 0, keytree.Fanout)
+	for _, slot := range slots {
+		id := t.records.At(slot).id
+		ids, homes = append(ids, id), append(homes, t.ids.homeOf(id))
+	}
+	t.ids.buckets.Warm(homes)
+	queue.warm(ids)
 }
