@@ -124,6 +124,7 @@ func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 		s.saving[changeName{name, commit}] = txn
 		s.hold(holdtree.Hold{Key: name, Txn: txn, After: commit - 1})
 	}
+	s.completeTick(after)
 	return nil
 }
 
@@ -146,6 +147,7 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 		s.withdraw(change.Key, after+1)
 	}
 	s.commits++
+	s.completeTick(after)
 	return nil
 }
 
@@ -153,15 +155,20 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 func (s *Store) Abort(txn uint64, key []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if after, young, open := s.find(txn, key); open && s.forget(txn, key, after, young) {
+	after, young, open := s.find(txn, key)
+	if !open {
+		return
+	}
+	if stamped := s.forget(txn, key, after, young); stamped {
 		s.withdraw(key, after+1)
 	}
+	s.completeTick(after)
 }
 
 // Tick promises that no key of the store will be committed at or before now, except by the writes
 // that are open. now must have been taken before the store's ownership was confirmed. The cost is
-// bounded, however many regions and open writes there are. A busy store promises feed servers only
-// as far as the oldest write begun since the last call, and so at least what that call was given.
+// bounded, however many regions and open writes there are. A busy store at first promises feed servers only
+// as far as the oldest write begun since the last call, and the rest once those writes are finished.
 func (s *Store) Tick(now region.Timestamp) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -173,8 +180,18 @@ func (s *Store) Tick(now region.Timestamp) {
 	for _, passed := range s.takeYoung(func(_ []byte, after region.Timestamp) bool { return after < s.tick }) {
 		s.hold(passed)
 	}
-	s.stream.publish(&storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: s.tick}})
+	s.stream.tick(s.tick)
 	s.joinOldNeighbours()
+}
+
+// completeTick promises all that the last Tick was given, if that stopped short and no young write is in the way any longer.
+// One that was open since gone has just been stamped or finished.
+func (s *Store) completeTick(gone region.Timestamp) {
+	if s.tick == s.confirmed || gone >= s.confirmed || s.young.anyBefore(s.confirmed) {
+		return
+	}
+	s.tick = s.confirmed
+	s.stream.publish(tickEvent(s.tick))
 }
 
 func (s *Store) promisable(now region.Timestamp) region.Timestamp {

@@ -97,6 +97,52 @@ func TestABusyStoreAnnouncesOnlyTheWritesThatOutlastATick(t *testing.T) {
 	require.EqualValues(t, 100, store.held.Lowest(region.Range{}))
 }
 
+func TestABusyStorePromisesTheRestOfATickOnceItsWritesAreFinished(t *testing.T) {
+	last := []byte("last")
+	for name, finish := range map[string]func(*Store) error{
+		"committed":     func(s *Store) error { return s.Commit(1, region.Change{Key: last, Timestamp: 200}) },
+		"aborted":       func(s *Store) error { s.Abort(1, last); return nil },
+		"stamped later": func(s *Store) error { return s.Stamp(1, last, 201) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := New(1, nil)
+			require.NoError(t, store.Adopt(Handover{}))
+			store.Tick(100)
+			for txn := range uint64(2 * busyYoung) {
+				require.NoError(t, store.Begin(txn, nil))
+			}
+			require.NoError(t, store.Begin(1, last))
+			commit := func(txn uint64) {
+				require.NoError(t, store.Commit(txn, region.Change{Timestamp: region.Timestamp(101 + txn)}))
+			}
+			for txn := range uint64(busyYoung) {
+				commit(txn)
+			}
+			store.Tick(200)
+			follower := store.follow(storewire.Cursor{})
+			ticks := func() (all []region.Timestamp) {
+				batch, err := follower.next()
+				require.NoError(t, err)
+				var event storewire.Event
+				for rest := batch.Events; len(rest) > 0; {
+					if rest = rest[event.Read(rest):]; event.Kind == storewire.Tick {
+						all = append(all, event.Timestamp)
+					}
+				}
+				return all
+			}
+			require.NoError(t, store.Begin(2, []byte("begun since")))
+			for txn := range uint64(busyYoung) {
+				commit(busyYoung + txn)
+			}
+			require.Empty(t, ticks())
+			require.NoError(t, finish(store))
+			require.Equal(t, []region.Timestamp{200}, ticks())
+			require.Zero(t, store.held.Bytes(), "no write was announced")
+		})
+	}
+}
+
 func TestOpenWritesAreToldApartByTheirWholeKeys(t *testing.T) {
 	store := New(1, nil)
 	require.NoError(t, store.Adopt(Handover{}))

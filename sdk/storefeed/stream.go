@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
 )
 
 const (
@@ -35,7 +36,7 @@ type stream struct {
 	chunks []chunk
 	// ticks counts them, and offeredBefore is the count that the next had at the last offer.
 	ticks, offeredBefore uint64
-	// others counts the events that are no ticks.
+	// others counts the other events.
 	others    uint64
 	followers []*follower
 }
@@ -57,30 +58,40 @@ type follower struct {
 	quietAt time.Time
 }
 
+func tickEvent(ts region.Timestamp) *storewire.Event {
+	return &storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: ts}}
+}
+
+// tick publishes one of the store's regular ticks, which are the stream's clock. Resolved timestamps wait for each.
+func (s *stream) tick(ts region.Timestamp) {
+	s.ticks++
+	s.add(tickEvent(ts), true)
+}
+
+// publish is for any other event. Resolved timestamps wait for each range that has moved too, but in a takeover
+// a write for each of those would cost more than attaching it.
 func (s *stream) publish(event *storewire.Event) {
+	s.others++
+	urgent := false
+	if event.Kind == storewire.Offer {
+		urgent, s.offeredBefore = s.offeredBefore <= s.ticks, s.ticks+1
+	}
+	s.add(event, urgent)
+}
+
+func (s *stream) add(event *storewire.Event, urgent bool) {
 	last := &s.chunks[len(s.chunks)-1]
 	before, size := s.head.Position, len(last.events)
 	last.events = storewire.AppendEvent(last.events, before, event)
 	s.head.Position += uint64(len(last.events) - size)
-	if event.Kind == storewire.Tick {
-		s.ticks++
-	} else {
-		s.others++
-	}
 	full := len(last.events) >= chunkBytes
 	if full || s.ticks-last.ticks >= ringTicks/5 {
 		room := min(len(last.events)+len(last.events)/8, chunkBytes+chunkBytes/8)
 		s.chunks = append(s.chunks, chunk{from: s.head.Position, ticks: s.ticks, events: make([]byte, 0, room)})
 		s.trim()
 	}
-	// Resolved timestamps wait for each tick, and for each range that has moved. In a takeover, a write for
-	// each of those would cost more than attaching it.
-	urgent := full || event.Kind == storewire.Tick
-	if event.Kind == storewire.Offer {
-		urgent, s.offeredBefore = urgent || s.offeredBefore <= s.ticks, s.ticks+1
-	}
 	for _, f := range s.followers {
-		if urgent {
+		if urgent || full {
 			f.urgent.Raise()
 		} else if f.position == before {
 			f.waiting.Raise()

@@ -60,6 +60,16 @@ func (y *youngWrites) index(txn uint64, key []byte) int {
 	}
 }
 
+// anyBefore reports whether any may commit at or before a timestamp.
+func (y *youngWrites) anyBefore(ts region.Timestamp) bool {
+	for i := range y.writes {
+		if y.writes[i].after < ts {
+			return true
+		}
+	}
+	return false
+}
+
 // remove moves the last write to the place of another.
 func (y *youngWrites) remove(i int) {
 	last := len(y.writes) - 1
