@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -17,14 +16,14 @@ import (
 // review does whatever is due besides reading.
 func (f *Feed) review(now time.Time) {
 	racing := func(p *piece) bool { return p.race != nil && p.race.running }
-	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) {
+	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) && !f.isOutgrowing() {
 		return
 	}
 	if now.Sub(f.reviewAt) > reviewEvery/2 {
 		f.busyAt = now
 	}
 	f.reviewAt = now.Add(reviewEvery)
-	if f.weight.leak(cmp.Or(f.config.HeavyBytes, heavyBytes), now) {
+	if f.weight.leak(f.heavyBytes(), now) {
 		f.homing.probes.close()
 		f.homing.due = now
 	}
