@@ -68,9 +68,6 @@ func New(sessions *session.Registry, peers *feedconn.Pool, host *hosted.Host, bu
 		questions:     questions{held: map[fairshare.Claimant]int64{}},
 		framedBuffers: newSendBuffers(bufferBytes/8, framedBytes), grpcBuffers: newSendBuffers(bufferBytes/4, 32<<10),
 	}
-	for group := range s.early.due {
-		s.early.due[group].Store(new(make(chan struct{})))
-	}
 	peers.OnChanges = s.source.Changed.Raise
 	s.proxies = proxy.NewHub(sessions, peers, func(request *quarryv1.SubscribeRequest, from *session.Sender) (merge.Probe, error) {
 		return s.newProbe(request, from)

@@ -3,7 +3,6 @@ package delivery
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/wake"
@@ -28,8 +27,7 @@ const (
 
 // earlyRounds is a server's state for them.
 type earlyRounds struct {
-	// due has a channel for each group, which is closed at its next early round.
-	due [senderGroups]atomic.Pointer[chan struct{}]
+	groups [senderGroups]senderGroup
 
 	// The rest belongs to startRounds. The changes up to counted came before countedAt, and took so many cores.
 	next      int
@@ -73,7 +71,7 @@ func (s *Service) startRounds(ctx context.Context) {
 		groups := int((senderGroups*leastStep + gap - 1) / gap)
 		s.source.Log.Seal()
 		for range groups {
-			close(*e.due[e.next].Swap(new(make(chan struct{}))))
+			e.groups[e.next].startRound(s.source.Log)
 			e.next, owed = (e.next+1)%senderGroups, owed-1
 		}
 		// A timer that is late shortens the next wait, by half at most.
@@ -91,12 +89,4 @@ func (s *Service) startRounds(ctx context.Context) {
 func (e *earlyRounds) sleepUntil(ctx context.Context, at time.Time) {
 	wake.Sleep(ctx, time.Until(at))
 	e.late += (min(time.Since(at), 8*timerSlack) - e.late) / 8
-}
-
-// nextEarly returns when a sender should next have an early round, or nil. It must be called before the round in hand.
-func (s *Service) nextEarly(pace *pacer) <-chan struct{} {
-	if pace.slowed > pace.usual {
-		return nil
-	}
-	return *s.early.due[int(pace.moment*senderGroups)].Load()
 }

@@ -84,3 +84,30 @@ func TestMoreServersSendACrowdNoMorePackets(t *testing.T) {
 		require.Equal(t, b.usualPeriod(), slices.Min(gaps))
 	})
 }
+
+func TestOnlyASenderThatHasChangesIsGivenAnEarlyRound(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.senderCount.Add(int64(1000 * budget()))
+		b.serving.Go(func() { b.Run(b.ctx) })
+		follow := func(key string) *listener {
+			keys := &quarryv1.KeyRange{Start: []byte(key), End: []byte(key + "z")}
+			return &b.connectFor(t, &quarryv1.SubscribeRequest{After: logBase, Range: keys, Direct: true}).listener
+		}
+		before, written, after := follow("a"), follow("k"), follow("x")
+		for ms := range 1000 {
+			b.out.Changes(feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: b.tickFor(time.Millisecond) + 1}))
+			for _, l := range []*listener{before, written, after} {
+				if ms == 500 {
+					l.take()
+				}
+			}
+		}
+		synctest.Wait()
+		gaps, _ := written.take()
+		require.Less(t, slices.Max(gaps), b.usualPeriod())
+		for _, idle := range []*listener{before, after} {
+			gaps, _ := idle.take()
+			require.Equal(t, b.usualPeriod(), slices.Min(gaps))
+		}
+	})
+}

@@ -130,11 +130,13 @@ func (s *Service) addStream(ctx context.Context, from *session.Sender) (remove f
 func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) error {
 	pace, due := pacer{moment: rand.Float64()}, time.NewTimer(longestRound)
 	defer due.Stop()
+	place := g.server.joinGroup(&pace)
+	defer place.leave()
 	for wasEarly := false; ; {
 		if !g.server.source.Healthy() {
 			return source.ErrGivingWay
 		}
-		early := g.server.nextEarly(&pace)
+		early := place.nextEarly(&pace)
 		for more := true; more && ctx.Err() == nil; {
 			var err error
 			if more, err = g.step(ctx); err != nil {

@@ -52,6 +52,7 @@ type mux struct {
 	// reading is the goroutines that send requests.
 	reading sync.WaitGroup
 	pace    pacer
+	place   *member
 	window  window
 	// peer says that the connection is from another server's proxies, which have rounds of their own to wait for.
 	peer  bool
@@ -98,15 +99,18 @@ type subscription struct {
 	idle       bool
 }
 
+// newMux returns one that must be closed.
 func newMux(s *Service, conn net.Conn) *mux {
 	startsFirst := func(a, b *subscription) bool {
 		return cmp.Or(bytes.Compare(a.start, b.start), cmp.Compare(a.id, b.id)) < 0
 	}
-	return &mux{
+	m := &mux{
 		Sender: session.Sender{Address: conn.RemoteAddr().String()}, server: s, conn: conn, pace: pacer{moment: rand.Float64()},
 		requests: make(chan request, queuedRequests), release: func() {},
 		byID: map[uint32]*subscription{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: wake.NewSignal(),
 	}
+	m.place = s.joinGroup(&m.pace)
+	return m
 }
 
 // ready is a channel that never blocks.
@@ -166,7 +170,7 @@ func (m *mux) pacedRound() (early <-chan struct{}) {
 		return nil
 	}
 	m.payDebt()
-	m.written, m.roundAt, early = 0, time.Now(), m.server.nextEarly(&m.pace)
+	m.written, m.roundAt, early = 0, time.Now(), m.place.nextEarly(&m.pace)
 	m.round()
 	m.flush()
 	return early
@@ -216,6 +220,22 @@ func (m *mux) close() {
 	if m.buf != nil {
 		m.server.framedBuffers.giveBack(m.buf, true)
 	}
+	m.place.leave()
+}
+
+// directRanges returns those of the subscriptions, if they are few and all read this server's log alone.
+func (m *mux) directRanges() []region.Range {
+	if m.byStart.Len() > fewRanges {
+		return nil
+	}
+	ranges := []region.Range{}
+	for _, sub := range m.byStart.Items() {
+		if sub.direct == nil {
+			return nil
+		}
+		ranges = append(ranges, sub.direct.Keys())
+	}
+	return ranges
 }
 
 func (m *mux) handle(r request) {
@@ -231,6 +251,7 @@ func (m *mux) handle(r request) {
 			sub.start, m.peer = sub.direct.Keys().Start, sub.direct.Proxied
 		}
 		m.byStart.Set(sub)
+		m.place.want(m.directRanges())
 		m.send(r.id, feedwire.OpBatch, m.room(), 0)
 		m.enqueue(sub)
 	case sub != nil && r.credit > 0:
@@ -253,6 +274,7 @@ func (m *mux) remove(sub *subscription) {
 		return
 	}
 	m.byStart.Delete(sub)
+	m.place.want(m.directRanges())
 	sub.closed = true
 	sub.Dismiss()
 }

@@ -46,10 +46,14 @@ func (c *lossyConn) Write(written []byte) (int, error) {
 
 // connect serves a connection with one subscription.
 func (b *bench) connect(t *testing.T) *lossyConn {
+	return b.connectFor(t, &quarryv1.SubscribeRequest{After: logBase})
+}
+
+func (b *bench) connectFor(t *testing.T, asked *quarryv1.SubscribeRequest) *lossyConn {
 	c := new(lossyConn)
 	m := newMux(b.Service, c)
 	m.pace.moment, m.pace.path = 0, func() pathState { return pathState{lost: c.lost.Load()} }
-	body, err := proto.Marshal(&quarryv1.SubscribeRequest{After: logBase})
+	body, err := proto.Marshal(asked)
 	require.NoError(t, err)
 	require.NoError(t, b.admitTo(m, body))
 	m.handle(request{id: 1, credit: 1 << 30})
