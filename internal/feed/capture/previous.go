@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// A round is for at most roundChanges, and asks the stores for about roundBytes between them.
-	roundChanges, roundBytes = 8 << 10, 4 << 20
+	// A round is for at most roundChanges, and asks the stores for about roundBytes between them. It costs each store two scans,
+	// however few changes that has, so up to longestRound times as much is shared out among the questions under way.
+	roundChanges, roundBytes, longestRound = 8 << 10, 4 << 20, 4
 	// It waits up to tickPatience for a store to tick past its changes, and holds memory for roundPatience in all.
 	tickPatience, roundPatience = 300 * time.Millisecond, time.Second
 	tickPause                   = tickPatience / 15
@@ -34,8 +35,12 @@ func (r *Reader) Previous(ctx context.Context, q previous.Question, leavesOut bo
 	if leavesOut {
 		leeway = newLeeway()
 	}
-	for size := roundChanges; len(q) > 0; {
-		rd := &round{Reader: r, yield: yield, leeway: leeway}
+	r.questions.Add(1)
+	defer r.questions.Add(-1)
+	for size := longestRound * roundChanges; len(q) > 0; {
+		length := max(longestRound/int(r.questions.Load()), 1)
+		rd := &round{Reader: r, yield: yield, leeway: leeway, room: length * roundBytes}
+		size = min(size, length*roundChanges)
 		for _, c := range q.All() {
 			if rd.changes = append(rd.changes, answer{Change: c}); len(rd.changes) == size {
 				break
@@ -49,7 +54,7 @@ func (r *Reader) Previous(ctx context.Context, q previous.Question, leavesOut bo
 			return err
 		}
 		// The next round is as long as values like these have room for.
-		q, size = q.Rest(rd.done), max(min(2*size, roundChanges, rd.done*roundBytes/max(int(rd.bytes.Load()), 1)), 1)
+		q, size = q.Rest(rd.done), max(min(2*size, rd.done*rd.room/max(int(rd.bytes.Load()), 1)), 1)
 	}
 	return nil
 }
@@ -62,7 +67,8 @@ type round struct {
 	yield   func(*region.Change) error
 	// leeway is nil unless changes may be left out.
 	leeway *leeway
-	// bytes is the length of what the stores had to send.
+	// bytes is the length of what the stores had to send, and room what they are asked for.
+	room  int
 	bytes atomic.Int64
 }
 
@@ -97,7 +103,7 @@ func (rd *round) run(ctx context.Context) error {
 			c.release()
 		}
 	}()
-	for rd.done+1 < len(rd.changes) && rd.bytes.Load() < 2*roundBytes && asking.Err() == nil {
+	for rd.done+1 < len(rd.changes) && rd.bytes.Load() < 2*int64(rd.room) && asking.Err() == nil {
 		var running sync.WaitGroup
 		for _, l := range rd.plan() {
 			held = append(held, &l.charges[0], &l.charges[1])
@@ -248,7 +254,7 @@ func fillIn(changes []answer, held []byte, since storewire.Part) {
 
 // scan returns each key's part, or nil for one that could not be read.
 func (rd *round) scan(ctx context.Context, l *lookup, purpose storewire.Purpose, through region.Timestamp, held *charge) []*storewire.Part {
-	request := &storewire.Scan{Through: through, MaxBytes: min(max(roundBytes*l.count/len(rd.changes), leastBytes), aheadBytes)}
+	request := &storewire.Scan{Through: through, MaxBytes: min(max(rd.room*l.count/len(rd.changes), leastBytes), aheadBytes)}
 	for _, key := range l.keys {
 		request.Ranges = append(request.Ranges, storewire.Asked{Keys: key, Purpose: purpose, After: l.after})
 	}

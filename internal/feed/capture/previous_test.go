@@ -111,6 +111,29 @@ func TestPreviousValuesAreReadManyAtOnceAndHoldNoMemoryWhileAStoreIsDown(t *test
 	})
 }
 
+func TestALongQuestionTakesOneRoundUnlessOthersNeedTheMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stores, regions = 8, 1000
+		c := newCluster(t, stores, regions, true)
+		for i := range 2 * roundChanges {
+			c.put(i%regions, "")
+		}
+		c.tick()
+		q, want := c.askAbout(func(region.Change) bool { return true })
+		scansBeside := func(others int64) int64 {
+			routes := &countedScans{Routes: newTestRoutes(t, c)}
+			r := NewReader(c, routes, ownersIn(c))
+			r.questions.Add(others)
+			var got []region.Change
+			require.NoError(t, r.Previous(t.Context(), q, false, collect(&got)))
+			require.Len(t, got, len(want))
+			return routes.scans.Load()
+		}
+		require.EqualValues(t, 2*stores, scansBeside(0))
+		require.EqualValues(t, 4*stores, scansBeside(longestRound))
+	})
+}
+
 func TestAQuestionMayLeaveOutJustTheKeysOfADeadStoreAndThoseWithAnOpenWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const regions = 1000

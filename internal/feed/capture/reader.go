@@ -41,6 +41,8 @@ type Reader struct {
 	memory    pool
 	// shortages counts the times that a read has made do with less than it wanted.
 	shortages atomic.Uint64
+	// questions counts the calls of Previous under way.
+	questions atomic.Int64
 }
 
 // storeShare is what a Reader keeps for one store.

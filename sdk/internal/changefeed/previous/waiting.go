@@ -68,6 +68,9 @@ func (w *Waiting) Full(bytes int) bool {
 	return len(w.changes)+len(w.leftOut) >= MostChanges || w.keyBytes >= mostKeyBytes || w.bytes >= bytes
 }
 
+// Bytes returns the length of the keys and values, including those that the question under way has had answered.
+func (w *Waiting) Bytes() int { return w.bytes }
+
 // Before returns a timestamp that is before all that waits. It must not be Empty.
 func (w *Waiting) Before() region.Timestamp { return w.oldest - 1 }
 

@@ -2,6 +2,7 @@
 //
 // Such a value may wait long, for its previous value or for the caller's socket. So nobody ever waits for the memory that it takes:
 // it gets all that it needs at once, or else goes to a file. In a change, a short ticket stands for it.
+// The same memory, while it is free, lets a subscription ask about more short values at once.
 package shelf
 
 import (
@@ -21,6 +22,8 @@ import (
 const (
 	// ShortBytes is the longest change, and about the longest batch, that such a subscription holds by itself.
 	ShortBytes = 256 << 10
+	// Each byte of short changes takes roomCost, with what describes it and the question about it.
+	roomCost = 2
 	// PieceBytes is how much of a value is read at once.
 	PieceBytes = 32 << 10
 	// A ticket is a secret, which no stored value can therefore begin with, and a number.
@@ -37,6 +40,8 @@ type Shelf struct {
 	secret [secretBytes]byte
 	values map[uint64]*Value
 	last   uint64
+	// room is what it has taken for short values.
+	room int
 	// received counts the bytes of changes that have come.
 	received atomic.Uint64
 }
@@ -110,8 +115,29 @@ func (s *Shelf) Keep(needed iter.Seq[[]byte]) {
 	}
 }
 
-// Close drops every value.
-func (s *Shelf) Close() { s.Keep(func(func([]byte) bool) {}) }
+// FitRoom takes or gives back memory, so that a subscription which holds so many bytes of short changes may go on gathering them.
+// It does without any that is not free. s may be nil.
+func (s *Shelf) FitRoom(held int) {
+	if s == nil {
+		return
+	}
+	more := (held+ShortBytes/2)/ShortBytes*ShortBytes - s.room
+	if more < 0 {
+		s.memory.Release(int64(-more * roomCost))
+	} else if more == 0 || !s.memory.TryAcquire(int64(more*roomCost)) {
+		return
+	}
+	s.room += more
+}
+
+// Room returns about how many bytes of short changes the subscription may hold.
+func (s *Shelf) Room() int { return ShortBytes + s.room }
+
+// Close drops every value, and gives back its room.
+func (s *Shelf) Close() {
+	s.Keep(func(func([]byte) bool) {})
+	s.FitRoom(0)
+}
 
 // begin adds a value that has yet to be written.
 func (s *Shelf) begin(length int) (v *Value, ticket []byte, err error) {

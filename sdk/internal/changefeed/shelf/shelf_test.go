@@ -80,3 +80,22 @@ func TestADiskThatFailsGivesNoWrongValue(t *testing.T) {
 	_, err = contentOf(s.Open(got.Value))
 	require.ErrorIs(t, err, ErrNotKept)
 }
+
+func TestShortChangesHaveMoreRoomOnlyWhileMemoryIsFree(t *testing.T) {
+	const memoryBytes = 3 * ShortBytes * roomCost
+	memory := semaphore.NewWeighted(memoryBytes)
+	first, second := New(t.TempDir(), memory), New(t.TempDir(), memory)
+	fill := func(s *Shelf) int {
+		for held := 0; held < s.Room(); held += PieceBytes {
+			s.FitRoom(held)
+		}
+		return s.Room()
+	}
+	require.Equal(t, 4*ShortBytes, fill(first))
+	require.Equal(t, ShortBytes, fill(second))
+	first.FitRoom(ShortBytes / 4)
+	require.Equal(t, ShortBytes, first.Room())
+	require.Equal(t, 4*ShortBytes, fill(second))
+	second.Close()
+	require.True(t, memory.TryAcquire(memoryBytes))
+}
