@@ -30,20 +30,29 @@ type lookback struct {
 	fresh, held inquiry
 	// watch is about the oldest of held, and waits for its store. That keeps the retention point waiting, and tells when the store is back.
 	// It is nil until watchDue, and watchAfter is just before its change.
-	watch      merge.Reader
+	watch      *question
 	watchDue   time.Time
 	watchAfter region.Timestamp
+	// givenUp is a start of a question that the retention point was found to have passed.
+	givenUp region.Timestamp
 	// gathered says that fresh takes no more until it is empty.
 	gathered bool
 	// resolved is the feed's, and told the last that has been passed on.
 	resolved, told region.Timestamp
 }
 
+// question is a feed of answers. While it waits for a store, so does the retention point, at its start.
+type question struct {
+	merge.Reader
+	// lowered, unless it is 0, is a start that is earlier than its own changes need.
+	lowered region.Timestamp
+}
+
 // inquiry asks about some changes, one question at a time.
 type inquiry struct {
 	previous.Waiting
 	// answers is nil between questions. The last was about asked changes, and the next may be about most.
-	answers     merge.Reader
+	answers     *question
 	parts       shelf.Parts
 	asked, most int
 	// due is when the next may be asked.
@@ -95,6 +104,7 @@ func (s *Subscription) neededValues(yield func([]byte) bool) {
 // one question is answered, the longer the next.
 func (s *Subscription) readWithPrevious() (Batch, error) {
 	l := s.lookback
+	s.shelf.FitRoom(l.fresh.Bytes() + l.held.Bytes())
 	if err := s.watchHeld(); err != nil {
 		return Batch{}, err
 	}
@@ -131,7 +141,11 @@ func (s *Subscription) isFull(q *inquiry) bool {
 	if s.shelf == nil {
 		return q.Full(waitingBytes)
 	}
-	return q.Full(shelf.ShortBytes) || !q.Empty() && s.parts.Ticket() == nil && s.shelf.Bytes() >= waitingBytes
+	room := shelf.ShortBytes
+	if q == &s.lookback.fresh {
+		room = min(s.shelf.Room(), waitingBytes)
+	}
+	return q.Full(room) || !q.Empty() && s.parts.Ticket() == nil && s.shelf.Bytes() >= waitingBytes
 }
 
 // gather reads the feed. Contents pass at once, and changes wait until no more have come.
@@ -184,7 +198,11 @@ func (s *Subscription) inquire(q *inquiry) (_ Batch, some bool, _ error) {
 		return Batch{}, some, nil
 	}
 	answers, some, err := s.decode(q.answers, &q.parts)
-	if errors.Is(err, refusal.Overloaded) {
+	if q.answers.startedTooEarly(err) {
+		l.givenUp = max(l.givenUp, q.answers.lowered)
+		l.end(q, false)
+		return Batch{}, true, nil
+	} else if errors.Is(err, refusal.Overloaded) {
 		q.most = max(q.asked/shrink, 1)
 		l.end(q, false)
 		q.pauseUpTo(longestAskPause)
@@ -209,10 +227,36 @@ func (s *Subscription) ask(q *inquiry) {
 		q.Follow(&held.Waiting)
 	}
 	if !q.Empty() {
-		var question previous.Question
-		question, q.asked = q.Ask(q.most)
-		q.answers = s.follow(merge.Config{After: q.Before(), Contents: true, PreviousOf: question, LeavesOut: true})
+		var asked previous.Question
+		asked, q.asked = q.Ask(q.most)
+		q.answers = s.pose(merge.Config{After: q.Before(), PreviousOf: asked, LeavesOut: true})
 	}
+}
+
+// pose opens a question, which starts before all that the subscription may yet ask about. Older changes than
+// its own may lie unread in the feed for as long as it waits, as those of a transaction that was open.
+func (s *Subscription) pose(config merge.Config) *question {
+	l, q := s.lookback, new(question)
+	needed := []region.Timestamp{s.feed.Resolved()}
+	for _, waiting := range []*inquiry{&l.fresh, &l.held} {
+		if !waiting.Empty() {
+			needed = append(needed, waiting.Before())
+		}
+	}
+	for _, after := range needed {
+		if l.givenUp < after && after < config.After {
+			config.After, q.lowered = after, after
+		}
+	}
+	config.Contents = true
+	q.Reader = s.follow(config)
+	return q
+}
+
+// startedTooEarly reports whether a question should be asked again from later on.
+// The retention point waits only so long for an open transaction, and the feed goes on.
+func (q *question) startedTooEarly(err error) bool {
+	return q.lowered != 0 && errors.Is(err, refusal.Expired)
 }
 
 // end ends a question, and has held take what it has left out.
@@ -242,15 +286,14 @@ func (s *Subscription) watchHeld() error {
 	}
 	if l.watch == nil {
 		l.watchAfter = l.held.Before()
-		// The retention point waits at After, and older changes than these may yet come from the feed.
-		after := min(l.watchAfter, s.feed.Resolved())
-		if !l.fresh.Empty() {
-			after = min(after, l.fresh.Before())
-		}
-		l.watch = s.follow(merge.Config{After: after, Contents: true, PreviousOf: l.held.AskOldest()})
+		l.watch = s.pose(merge.Config{After: l.watchAfter, PreviousOf: l.held.AskOldest()})
 	}
 	for {
 		switch m, some, err := l.watch.Read(now); {
+		case l.watch.startedTooEarly(err):
+			l.givenUp = max(l.givenUp, l.watch.lowered)
+			l.endWatch()
+			return nil
 		case len(m.Changes) > 0:
 			l.held.hurry()
 			fallthrough

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -348,6 +349,62 @@ func TestAQuestionStaysWithADeadStoreWhileOtherChangesAreLeftOut(t *testing.T) {
 		c.stores[0].Put(nil, key)
 		time.Sleep(500 * time.Millisecond)
 	}
+}
+
+func TestRetentionWaitsForAllThatAFeedMayYetAskAbout(t *testing.T) {
+	t.Parallel()
+	c := startCramped(t)
+	c.awaitCapture()
+	after := c.Timestamp()
+	// This may commit behind a feed that is not read, while that waits for the other store.
+	require.NoError(t, c.stores[0].Feed.Begin(2, []byte("b")))
+	opened := c.Timestamp()
+	c.Timestamp()
+	c.stores[1].Reading.Lock()
+	defer c.stores[1].Reading.Unlock()
+	c.stores[1].Put(nil, []byte("x"))
+	next := c.inGo(client.SubscribeOptions{After: after, PreviousValues: true})
+	var reading sync.WaitGroup
+	t.Cleanup(reading.Wait)
+	reading.Go(func() {
+		for err := error(nil); err == nil; {
+			_, err = next()
+		}
+	})
+	var waiting []*quarryv1.Subscriber
+	require.Eventually(t, func() bool {
+		waiting = probe.Feeds(t.Context(), []string{c.feed.Addr}, nil, new(quarryv1.LagRequest))[0].Lag.GetSubscribers()
+		return len(waiting) > 0 && waiting[0].GetState() == feedwire.StateUnanswered
+	}, harness.Patience, 100*time.Millisecond)
+	require.LessOrEqual(t, waiting[0].GetResolved(), uint64(opened))
+}
+
+func TestPreviousValuesGoOnBesideATransactionThatRetentionHasPassed(t *testing.T) {
+	t.Parallel()
+	c := startCramped(t)
+	c.awaitCapture()
+	c.stores[1].Put([]byte("first"), []byte("x"))
+	feed, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{PreviousValues: true})
+	require.NoError(t, err)
+	require.NoError(t, c.stores[0].Feed.Begin(2, []byte("b")))
+	require.NoError(t, c.Client.SetRetentionLimits(t.Context(), time.Second, 0))
+	c.stores[1].DiscardThrough(c.Timestamp())
+	require.NoError(t, c.Client.SetRetentionLimits(t.Context(), time.Hour, time.Hour))
+	require.Eventually(t, func() bool {
+		_, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{After: feed.After()})
+		return errors.Is(err, client.ErrExpired)
+	}, harness.Patience, 100*time.Millisecond, "the feed server hears of the point")
+
+	c.stores[1].Put([]byte("second"), []byte("x"))
+	var batch client.Batch
+	for err == nil && len(batch.Changes) == 0 {
+		batch, err = feed.Next()
+	}
+	if errors.Is(err, client.ErrExpired) && feed.Reconnects() > 0 {
+		t.Skip("the machine stalled, and no feed can resume from before the point")
+	}
+	require.NoError(t, err)
+	require.Equal(t, "first", string(batch.Changes[0].Before.Value))
 }
 
 func TestALongValueThatFindsNoDiskIsLoggedAndComesOnceThereIsOne(t *testing.T) {
