@@ -27,7 +27,7 @@ type Config struct {
 	// TLS is for dialling other hosts.
 	TLS    *tls.Config
 	Client *client.Client
-	// Endpoints are the replicas', for stores that report on plain gRPC.
+	// Endpoints are the replicas', for stores that report on plain gRPC or through gateways.
 	Endpoints []string
 	Workload  *workload.Workload
 	// Keys is the initial map. The caller has reserved its region IDs.

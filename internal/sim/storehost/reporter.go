@@ -27,6 +27,15 @@ type reporter struct {
 	reportSender
 	unanswered atomic.Int64
 	killed     atomic.Bool
+	// own is nil if the store shares its host's client.
+	own *client.Client
+}
+
+func (r *reporter) Close() {
+	r.reportSender.Close()
+	if r.own != nil {
+		r.own.Close()
+	}
 }
 
 // reporterFactory returns a function that connects a store. An invalid report is passed to fail.
@@ -47,12 +56,22 @@ func reporterFactory(cfg *Config, fail func(error)) func(store uint64) *reporter
 			cfg.Reports.Answered(store, answers)
 			r.unanswered.Add(-int64(len(answers)))
 		}
+		through := cfg.Client
+		// A client chooses one gateway. A dozen hosts that chose for all their stores would leave one gateway with half of them.
+		if cfg.Workload.Cluster.Gateways > 0 {
+			var err error
+			if r.own, err = client.New(client.Config{Endpoints: cfg.Endpoints, TLS: cfg.TLS}); err != nil {
+				fail(err)
+			} else {
+				through = r.own
+			}
+		}
 		if h := &cfg.Workload.Heartbeats; h.Protocol == workload.ProtocolGRPC {
 			r.reportSender = grpcreporter.New(grpcreporter.Config{
 				Client: cfg.Client, Cluster: client.Config{Endpoints: cfg.Endpoints, TLS: cfg.TLS}, Alone: h.Tick == 0, OnAnswers: onAnswers,
 			})
 		} else {
-			r.reportSender = cfg.Client.NewReporter(client.ReporterConfig{MaxPending: 2 * maxUnanswered, OnAnswers: onAnswers})
+			r.reportSender = through.NewReporter(client.ReporterConfig{MaxPending: 2 * maxUnanswered, OnAnswers: onAnswers})
 		}
 		return r
 	}
