@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/hops"
+	"quarry.example/quarry/internal/transport/pace"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -23,7 +24,7 @@ const (
 	// writes. Past half of it, stores that have over lightBytes there are refused.
 	linkBytes, lightBytes = 16 << 20, 64 << 10
 	requestBytes          = framedserver.WriteOverhead
-	// slowAnswer is how long requests wait for the answer to the link's last message. That may have held
+	// slowAnswer is the longest that requests wait for the answer to the link's last message. That may have held
 	// only the reports of a store that must wait its turn, which is no reason for others to.
 	slowAnswer = 8 * time.Millisecond
 	// fullMessage requests would gain little from sharing a packet with more, and so wait for no answer.
@@ -32,8 +33,8 @@ const (
 
 var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
 
-// link is a connection to a replica that all clients share. It has one message unanswered, and the
-// requests that come meanwhile leave together with its answer, or once they fill a message.
+// link is a connection to a replica that all clients share. The requests that come while a message is unanswered
+// leave together: with its answer, when the link's pace allows, or once they fill a message.
 type link struct {
 	conn *framed.Conn
 	// afterSweep calls write, and overdue gives up waiting.
@@ -56,6 +57,8 @@ type link struct {
 	queued, awaited uint64
 	// unsent counts the requests that wait.
 	unsent int
+	// pace goes by the link's pings, which wait for the network and for no disk.
+	pace pace.Pace
 }
 
 // request is a client's request on its way.
@@ -170,11 +173,29 @@ func (l *link) mayWrite() bool { return l.awaited == 0 || l.unsent >= fullMessag
 func (l *link) write() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.mayWrite() && l.queued > l.conn.Written() {
-		l.awaited, l.unsent = l.queued, 0
-		l.conn.Flush()
-		l.overdue.Set(slowAnswer)
+	if !l.mayWrite() || l.queued <= l.conn.Written() {
+		return
 	}
+	now := time.Now()
+	l.pace.Sent(now, 0)
+	l.awaited, l.unsent = 0, 0
+	l.conn.Flush()
+	if wait := l.pace.Wait(now, 0); wait > 0 {
+		l.awaited = l.queued
+		l.overdue.Set(min(wait, slowAnswer))
+	}
+}
+
+// call is for a request that the replica answers at once, and so times the network.
+func (l *link) call(op wire.Op, body []byte) ([]byte, error) {
+	began := time.Now()
+	answer, err := l.conn.Call(op, body)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err == nil {
+		l.pace.Note(time.Since(began))
+	}
+	return answer, err
 }
 
 func (r *request) Answered(from *framed.Conn, body []byte, err error) {
@@ -241,7 +262,7 @@ func (r *request) finish(body []byte, err error) {
 // announce tells the replica where clients reach this gateway, and returns its status. It travels
 // with the clients' requests, so a replica lists only the gateways that can carry them.
 func (l *link) announce(address string) (*quarryv1.StatusResponse, error) {
-	body, err := l.conn.Call(wire.OpGateway, []byte(address))
+	body, err := l.call(wire.OpGateway, []byte(address))
 	if err != nil {
 		return nil, err
 	}

@@ -149,3 +149,17 @@ func TestRequestsWaitForTheLastMessagesAnswerUnlessTheyFillOne(t *testing.T) {
 	}
 	awaitMessages(3)
 }
+
+func TestRequestsWaitForNoAnswerWhileTheLinksPingsMeetNoQueue(t *testing.T) {
+	l, _ := silentLink(t)
+	l.overdue = poll.Main.NewTimer(func() {})
+	for range 100 {
+		l.pace.Note(time.Millisecond)
+	}
+	require.Eventually(t, func() bool { return l.conn.Written() == 1 }, time.Minute, time.Millisecond) // The hello.
+	for messages := uint64(2); messages < fullMessage; messages++ {
+		time.Sleep(time.Millisecond)
+		forward(t.Context(), l, wire.OpReport, 1, 1, make(answers, 1))
+		require.Eventually(t, func() bool { return l.conn.Written() == messages }, time.Minute, time.Millisecond)
+	}
+}

@@ -53,7 +53,7 @@ func (l *link) carryReads(ctx context.Context, reads *link) {
 }
 
 func (l *link) ping() error {
-	_, err := l.conn.Call(wire.OpStatus, nil)
+	_, err := l.call(wire.OpStatus, nil)
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"quarry.example/quarry/internal/topology"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/pace"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -44,8 +45,8 @@ type laneKind struct {
 	// window is how much may be unanswered, by weight. The rest waits here, where it can still be
 	// dropped at no cost to the replica.
 	window int
-	// short marks reads that are quick to answer, and worth little once they are late. One message of them is
-	// unanswered at a time: those that come meanwhile leave together with its answer, or once they fill a message.
+	// short marks reads that are quick to answer, and worth little once they are late. Those that come while a message
+	// of them is unanswered leave together: with its answer, when the lane's pace allows, or once they fill a message.
 	short bool
 	// flush, if set, stands for the connection's Flush.
 	flush func(*framed.Conn)
@@ -72,6 +73,13 @@ type lane struct {
 	// last is the last message, until any of it has been answered.
 	last  message
 	retry topology.Retry
+	// pace is that of short reads on heardOn, and turn sends them when it allows. An answer has been owed since silentSince.
+	pace        pace.Pace
+	turn        *poll.Timer
+	awaitsTurn  bool
+	silentSince time.Time
+	// timed is the last message whose round trip it was given.
+	timed message
 	// failure is what has gone wrong since the last answer, if anything.
 	failure error
 	// The last answer came at heardAt, on heardOn. Since crowdedSince, unless that is zero, calls have
@@ -105,6 +113,7 @@ type lane struct {
 func (p *pool) newLane(life context.Context, kind laneKind) *lane {
 	l := &lane{laneKind: kind, life: life, pool: p}
 	l.timer, l.refusing = poll.Main.NewTimer(l.check), poll.Main.NewTimer(l.deliverRefused)
+	l.turn = poll.Main.NewTimer(l.takeTurn)
 	if kind.handsBack && p.config.TLS != nil {
 		p.mu.Lock()
 		p.state.StandBy()
@@ -228,7 +237,7 @@ func (l *lane) send(now time.Time) {
 	if l.bypasses = now.Before(l.bypassUntil); l.weight >= fullWeight {
 		l.bypass(now)
 	}
-	if l.short && l.queuedWeight < fullWeight && l.last.hasLeft() {
+	if l.short && l.queuedWeight < fullWeight && l.last.hasLeft() && !l.maySendEarly(now) {
 		return
 	}
 	for len(l.again)+len(l.queue) > 0 {
@@ -279,6 +288,49 @@ func (l *lane) send(now time.Time) {
 	l.crowdedSince = time.Time{}
 }
 
+// maySendEarly reports whether short reads may follow a message that is unanswered. If not yet, it sets the timer.
+func (l *lane) maySendEarly(now time.Time) bool {
+	if len(l.again)+len(l.queue) == 0 || l.last.on != l.heardOn || l.failure != nil {
+		return false
+	}
+	wait := l.pace.Wait(now, now.Sub(l.silentSince))
+	if wait > 0 && !l.awaitsTurn {
+		l.awaitsTurn = true
+		l.turn.Set(wait)
+	}
+	return wait <= 0
+}
+
+func (l *lane) takeTurn() {
+	l.mu.Lock()
+	defer l.unlock()
+	l.awaitsTurn = false
+	l.send(time.Now())
+}
+
+// noteMessage counts a new message of short reads.
+func (l *lane) noteMessage(now time.Time) {
+	if len(l.sent) == 0 {
+		l.silentSince = now
+	}
+	if l.awaitsTurn {
+		l.awaitsTurn = false
+		l.turn.Stop()
+	}
+	l.pace.Sent(now, now.Sub(l.silentSince))
+}
+
+// noteAnswer takes the round trip of a short read, if it is the first of its message to be answered.
+func (l *lane) noteAnswer(c *call, now time.Time) {
+	if c.on != l.heardOn {
+		l.pace = pace.Pace{}
+	}
+	if l.silentSince = now; c.message != l.timed {
+		l.timed = c.message
+		l.pace.Note(now.Sub(c.sentAt))
+	}
+}
+
 func (l *lane) hasRoom(c *call) bool {
 	return l.weight+c.weight() <= l.window && l.retry.HasRoom(len(l.sent))
 }
@@ -311,6 +363,9 @@ func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
 	}
 	l.flushLater(conn)
 	c.message, c.sentAt, c.index = message{on: conn, written: number}, now, len(l.sent)
+	if l.short && c.message != l.last {
+		l.noteMessage(now)
+	}
 	l.last, l.queuedWeight = c.message, 0
 	l.sent, l.weight = append(l.sent, c), l.weight+c.weight()
 	return true
@@ -392,6 +447,9 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 		l.putBack(c, !errors.Is(err, ErrOverloaded))
 		l.failedOn(from, err, now)
 	default:
+		if l.short {
+			l.noteAnswer(c, now)
+		}
 		l.withdraw(c)
 		l.retry.Succeeded()
 		if c.isLong() {
@@ -411,11 +469,11 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 	}
 }
 
-// awaitsShort reports whether all that the lane has unanswered is one short call on conn.
+// awaitsShort reports whether all that the lane has unanswered is short calls on conn.
 func (l *lane) awaitsShort(conn *framed.Conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.sent) == 1 && l.sent[0].on == conn && l.sent[0].hasLeft() && l.weight < fullWeight
+	return len(l.sent) > 0 && l.weight < fullWeight && !slices.ContainsFunc(l.sent, func(c *call) bool { return c.on != conn || !c.hasLeft() })
 }
 
 // close ends the lane's own connections, once its life has ended.

@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/hops"
+	"quarry.example/quarry/internal/transport/pace"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -44,8 +45,8 @@ type ReporterConfig struct {
 }
 
 // Reporter sends one store's reports, and retries each until it is answered. None of its methods
-// wait for the network. While a message is unanswered, later reports wait to share the next, even if
-// asked to go at once, unless they fill one. So it sends fewer messages whenever anything on the way is slow.
+// wait for the network. While its messages are waiting in queues on their way, later reports wait to share the next,
+// even if asked to go at once, unless they fill one. So it sends fewer messages whenever anything on the way is full.
 // Announcements do not wait for heartbeats, so a heartbeat that is held up can be outdated by a later one.
 //
 // It keeps the keys, peers and roles of each report without copying them, so they must not change until
@@ -68,6 +69,10 @@ type Reporter struct {
 	// quickest is the least time that leader has taken to answer.
 	quickest time.Duration
 	leader   uint64
+	// pace is that of the way pacedOn, and turn calls pump when that allows another message.
+	pace    pace.Pace
+	pacedOn *framed.Conn
+	turn    *poll.Timer
 	// due says that the backlog should go as soon as there is room.
 	due bool
 	// dueAt is when it last became so, by the clock of package hops.
@@ -94,7 +99,7 @@ func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 	life, stop := context.WithCancelCause(c.life)
 	r := &Reporter{config: config, client: c, stop: stop}
 	r.lane = c.pool.newLane(life, laneKind{audience: leaderOnly, gateways: true, window: math.MaxInt, handsBack: true})
-	r.timer = poll.Main.NewTimer(r.expire)
+	r.timer, r.turn = poll.Main.NewTimer(r.expire), poll.Main.NewTimer(r.pump)
 	// A connection has one store's share of the leader, so a client's further Reporters get their own.
 	r.lane.apart = !c.reporter.CompareAndSwap(nil, r)
 	c.reporters.Store(r, nil)
@@ -102,7 +107,7 @@ func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 }
 
 // rideOnReports sends the allocations that are queued on conn in one message with the heartbeats that
-// wait. If a short message of those is unanswered, they leave when its answer comes, unless answers are late.
+// wait. If short messages of those are unanswered, they leave with the next message or answer, unless answers are late.
 func (c *Client) rideOnReports(conn *framed.Conn) {
 	r := c.reporter.Load()
 	if r != nil {
@@ -118,6 +123,7 @@ func (c *Client) rideOnReports(conn *framed.Conn) {
 func (r *Reporter) Close() {
 	r.stop(ErrClosed)
 	r.lane.close()
+	r.turn.Stop()
 	r.client.reporter.CompareAndSwap(r, nil)
 	r.client.reporters.Delete(r)
 }
@@ -296,6 +302,8 @@ func (r *Reporter) nextFrame() *frame {
 	if couldPass(reports, r.frames) || sharesKeys(reports, r.frames) {
 		return nil
 	}
+	r.turn.Stop()
+	r.pace.Sent(time.Now(), r.silence())
 	f := r.next
 	r.next = nil
 	if f == nil {
@@ -312,7 +320,7 @@ func (r *Reporter) sendable() []queued {
 	for _, f := range r.frames {
 		open, awaited = open+f.counts, awaited|f.contents
 	}
-	late := r.slow.Load() || open > 0 && r.leader != 0 && time.Since(r.frames[0].call.began) > r.quickest+lateAfter
+	late := r.slow.Load() || r.leader != 0 && r.silence() > r.quickest+lateAfter
 	next, fills := r.backlog.next(late)
 	switch {
 	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
@@ -320,9 +328,33 @@ func (r *Reporter) sendable() []queued {
 		return nil
 	case next&awaited == 0 && (open < maxFrames || next == announcements), fills && !late && open < maxFrames:
 		return beforeRepeatedPiece(r.backlog.peek())
+	case late || open >= maxFrames:
+		return nil
 	default:
+		return r.sendableEarly()
+	}
+}
+
+// sendableEarly is sendable for a short message that would follow an unanswered one of its kind. It goes only if it has none of the
+// same regions, since the first may yet be asked for again, or sent again on another way.
+func (r *Reporter) sendableEarly() []queued {
+	if wait := r.pace.Wait(time.Now(), r.silence()); wait > 0 {
+		r.turn.Set(wait)
 		return nil
 	}
+	reports := beforeRepeatedPiece(r.backlog.peek())
+	if sharesRegions(reports, r.frames, func(*queued) bool { return true }) {
+		return nil
+	}
+	return reports
+}
+
+// silence returns the age of the oldest message that is unanswered.
+func (r *Reporter) silence() time.Duration {
+	if len(r.frames) == 0 {
+		return 0
+	}
+	return time.Since(r.frames[0].call.began)
 }
 
 // noteWait takes the time that a message was unanswered.
@@ -331,6 +363,10 @@ func (r *Reporter) noteWait(f *frame) {
 	if r.leader != f.call.replica || wait < r.quickest {
 		r.leader, r.quickest = f.call.replica, wait
 	}
+	if r.pacedOn != f.call.answeredOn {
+		r.pace, r.pacedOn = pace.Pace{}, f.call.answeredOn
+	}
+	r.pace.Note(wait)
 	if late := wait > r.quickest+lateAfter; late || f.contents != announcements || len(f.reports) >= frameReports {
 		r.slow.Store(late)
 	}

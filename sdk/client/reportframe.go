@@ -100,16 +100,21 @@ func atRiskFrom(next []queued) func(queued) bool {
 // couldPass reports whether a report in next that has no counter could be saved while an earlier one of its region, which is
 // still unanswered, is asked for again. Nothing would then tell the two apart, and the earlier would be saved over the later.
 func couldPass(next []queued, sent []*frame) bool {
-	var uncounted []uint64
+	return sharesRegions(next, sent, func(q *queued) bool { return q.Counter == 0 })
+}
+
+// sharesRegions reports whether a report in next that counts is of a region that has an unanswered one.
+func sharesRegions(next []queued, sent []*frame, counts func(*queued) bool) bool {
+	var ids []uint64
 	for i := 0; i < len(next) && len(sent) > 0; i++ {
-		if next[i].Counter == 0 {
-			uncounted = append(uncounted, next[i].ID)
+		if counts(&next[i]) {
+			ids = append(ids, next[i].ID)
 		}
 	}
-	slices.Sort(uncounted)
-	return uncounted != nil && slices.ContainsFunc(sent, func(f *frame) bool {
+	slices.Sort(ids)
+	return ids != nil && slices.ContainsFunc(sent, func(f *frame) bool {
 		return slices.ContainsFunc(f.reports, func(q queued) bool {
-			_, found := slices.BinarySearch(uncounted, q.ID)
+			_, found := slices.BinarySearch(ids, q.ID)
 			return found
 		})
 	})
