@@ -16,7 +16,7 @@ import (
 )
 
 // queues share the connections, each on two threads.
-const queues = 4
+const queues = 8
 
 type packet struct {
 	due  time.Time

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/hops"
 	"quarry.example/quarry/internal/transport/pace"
@@ -31,7 +32,10 @@ const (
 	fullMessage = 16
 )
 
-var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
+var (
+	errOverShare       = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
+	errOverHolderShare = refusal.Overloaded.Because("this certificate's clients have their share of the gateway's requests unanswered")
+)
 
 // link is a connection to a replica that all clients share. The requests that come while a message is unanswered
 // leave together: with its answer, when the link's pace allows, or once they fill a message.
@@ -53,6 +57,8 @@ type link struct {
 	stores       map[uint64]int
 	// Lookups are counted apart, so that they cannot shut out writes.
 	lookups, lookupBytes int
+	// holders has each one's part of shared, other than reports, and of the lookups.
+	holders map[holding]int
 	// queued is the number of the last message with a request in it, and awaited that of the unanswered one, or 0.
 	queued, awaited uint64
 	// unsent counts the requests that wait.
@@ -61,12 +67,20 @@ type link struct {
 	pace pace.Pace
 }
 
+type holding struct {
+	holder  fairshare.Claimant
+	lookups bool
+}
+
+func (r *request) holding() holding { return holding{r.holder, r.op == wire.OpLookup} }
+
 // request is a client's request on its way.
 type request struct {
 	// link counts it, and carries it unless it has a window.
 	link    *link
 	window  *window
 	session *session
+	holder  fairshare.Claimant
 	to      framedserver.Replier
 	op      wire.Op
 	ticket  framedserver.Ticket
@@ -86,7 +100,7 @@ func (r *request) Trip() *hops.Trip { return r.trip }
 // isLong reports whether a request would hold up those behind it on a shared connection.
 func isLong(length int) bool { return length > wire.WholeBatchBytes }
 
-// admit counts a request as unanswered, unless the replica owes too much, or too much to its store.
+// admit counts a request as unanswered, unless the replica owes too much, or too much to its store or holder.
 func (l *link) admit(r *request) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -105,28 +119,27 @@ func (l *link) admit(r *request) error {
 		return errOverShare
 	case waiting > linkBytes, waiting > linkBytes/2 && own > lightBytes:
 		return refusal.Overloaded.Because("%s has yet to answer too many requests from this gateway", l.conn.Target)
+	case r.op != wire.OpReport && !r.holder.MayHold(int64(l.holders[r.holding()]), int64(linkBytes-waiting)):
+		return errOverHolderShare
 	}
 	l.count(r, 1)
 	return nil
 }
 
 func (l *link) count(r *request, sign int) {
-	if r.op == wire.OpLookup {
-		l.lookups, l.lookupBytes = l.lookups+sign, l.lookupBytes+sign*r.length
-		return
-	}
 	bytes := sign * (r.length + requestBytes)
-	if isLong(r.length) {
-		l.long += bytes
+	if r.op == wire.OpReport {
+		addTo(&l.stores, r.store, bytes)
 	} else {
+		addTo(&l.holders, r.holding(), bytes)
+	}
+	switch {
+	case r.op == wire.OpLookup:
+		l.lookups, l.lookupBytes = l.lookups+sign, l.lookupBytes+sign*r.length
+	case isLong(r.length):
+		l.long += bytes
+	default:
 		l.shared += bytes
-	}
-	if r.op != wire.OpReport {
-		return
-	}
-	l.stores[r.store] += bytes
-	if l.stores[r.store] == 0 {
-		delete(l.stores, r.store)
 	}
 }
 
@@ -135,7 +148,7 @@ func dialLink(ctx context.Context, address string, config Config) *link {
 }
 
 func dialTarget(ctx context.Context, to framed.Target, config Config) *link {
-	l := &link{stores: map[uint64]int{}}
+	l := new(link)
 	l.turns = newTurns(l)
 	l.afterSweep, l.overdue = poll.Main.NewTimer(l.write), poll.Main.NewTimer(func() {
 		l.mu.Lock()

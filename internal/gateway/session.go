@@ -104,7 +104,7 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	if frame.Op == wire.OpStatus && !c.conn.Writes {
 		l = l.turns.first()
 	}
-	r := &request{link: l, session: c, to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store, cluster: c.replica.cluster}
+	r := &request{link: l, session: c, holder: c.conn.Caller.Claimant(), to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store, cluster: c.replica.cluster}
 	if ticket.Stamps != nil {
 		r.trip = new(hops.Trip)
 	}

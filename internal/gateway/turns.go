@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 )
@@ -18,7 +19,7 @@ const (
 
 // turns shares the links for lookups to one replica among clients. The replica answers a connection's reads in order, and gives
 // each connection one client's share. So a link has no more unanswered than one client would, and there are as many as that takes.
-// Until there are, the rest wait here, where each client has its turn.
+// Until there are, the rest wait here, where each certificate's holder has its turn, and gives that to each of its clients in turn.
 type turns struct {
 	// short is raised when a lookup has to wait.
 	short wake.Signal
@@ -27,9 +28,9 @@ type turns struct {
 	// windows are those of the links for lookups. The first is kept for light clients, if there are more. spare stands in while there are none.
 	windows []*window
 	spare   window
-	// clients has those with lookups that wait or are unanswered, and order those with any that wait, the next first.
+	// clients has those with lookups that wait or are unanswered, and order the holders with any that wait, the next first.
 	clients map[*session]*clientLookups
-	order   []*clientLookups
+	order   []*waitingHolder
 	// heldWeight adds up the lookups that wait.
 	heldWeight int
 }
@@ -40,12 +41,26 @@ type window struct {
 	weight int
 	// used says that it has had a lookup since retire last looked.
 	used bool
+	// byHolder divides the weight.
+	byHolder map[fairshare.Claimant]int
+}
+
+// waitingHolder has one holder's clients with lookups that wait, the next first.
+type waitingHolder struct {
+	fairshare.Claimant
+	order []*clientLookups
 }
 
 func (w *window) hasRoom() bool { return w.weight < wire.ReadWindow && w.link.conn.Err() == nil }
 
+// hasShareFor reports whether a holder leaves the others enough of it.
+func (w *window) hasShareFor(holder fairshare.Claimant) bool {
+	return holder.MayHold(int64(w.byHolder[holder]), int64(wire.ReadWindow-w.weight))
+}
+
 type clientLookups struct {
-	held []heldLookup
+	holder fairshare.Claimant
+	held   []heldLookup
 	// weight adds up those that wait and those that are unanswered.
 	weight int
 }
@@ -65,7 +80,7 @@ func (t *turns) hold(r *request, body []byte) bool {
 	defer t.mu.Unlock()
 	client := t.clients[r.session]
 	if client == nil {
-		client = new(clientLookups)
+		client = &clientLookups{holder: r.holder}
 		t.clients[r.session] = client
 	}
 	client.weight += r.weight()
@@ -74,7 +89,7 @@ func (t *turns) hold(r *request, body []byte) bool {
 			w.take(r)
 			return false
 		}
-		t.order = append(t.order, client)
+		t.enqueue(client)
 	}
 	client.held, t.heldWeight = append(client.held, heldLookup{r, bytes.Clone(body)}), t.heldWeight+r.weight()
 	t.short.Raise()
@@ -83,7 +98,35 @@ func (t *turns) hold(r *request, body []byte) bool {
 
 func (r *request) weight() int { return wire.ReadWeight(r.length) }
 
-func (w *window) take(r *request) { r.window, w.weight, w.used = w, w.weight+r.weight(), true }
+func (t *turns) enqueue(client *clientLookups) {
+	i := slices.IndexFunc(t.order, func(h *waitingHolder) bool { return h.Claimant == client.holder })
+	if i < 0 {
+		i, t.order = len(t.order), append(t.order, &waitingHolder{Claimant: client.holder})
+	}
+	t.order[i].order = append(t.order[i].order, client)
+}
+
+func (w *window) take(r *request) {
+	r.window, w.used = w, true
+	w.count(r, 1)
+}
+
+func (w *window) count(r *request, sign int) {
+	w.weight += sign * r.weight()
+	addTo(&w.byHolder, r.holder, sign*r.weight())
+}
+
+// addTo changes one of some counts, and keeps only those that are not 0.
+func addTo[K comparable](counts *map[K]int, key K, change int) {
+	if *counts == nil {
+		*counts = map[K]int{}
+	}
+	if sum := (*counts)[key] + change; sum != 0 {
+		(*counts)[key] = sum
+	} else {
+		delete(*counts, key)
+	}
+}
 
 // usable returns the windows, once it has dropped the first if that has failed.
 func (t *turns) usable() []*window {
@@ -99,7 +142,7 @@ func (t *turns) windowFor(client *clientLookups) *window {
 	if len(among) == 0 && t.spare.weight < wire.ReadWindow {
 		return &t.spare // If its link has failed, so does the lookup.
 	}
-	if len(among) > 1 && client.weight > turnWeight {
+	if len(among) > 1 && (client.weight > turnWeight || !among[0].hasShareFor(client.holder)) {
 		among = among[1:]
 	}
 	if i := slices.IndexFunc(among, (*window).hasRoom); i >= 0 {
@@ -112,7 +155,7 @@ func (t *turns) windowFor(client *clientLookups) *window {
 func (t *turns) answered(r *request) []heldLookup {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	r.window.weight -= r.weight()
+	r.window.count(r, -1)
 	client := t.clients[r.session]
 	if client.weight -= r.weight(); client.weight == 0 {
 		delete(t.clients, r.session)
@@ -123,7 +166,8 @@ func (t *turns) answered(r *request) []heldLookup {
 // release gives clients their turns for as long as there is room.
 func (t *turns) release() (next []heldLookup) {
 	for ; len(t.order) > 0; t.order = t.order[1:] {
-		client := t.order[0]
+		holder := t.order[0]
+		client := holder.order[0]
 		w := t.windowFor(client)
 		if w == nil {
 			break
@@ -133,8 +177,11 @@ func (t *turns) release() (next []heldLookup) {
 			w.take(held.request)
 			next, client.held[0], t.heldWeight = append(next, held), heldLookup{}, t.heldWeight-held.weight()
 		}
-		if len(client.held) > 0 {
-			t.order = append(t.order, client)
+		if holder.order = holder.order[1:]; len(client.held) > 0 {
+			holder.order = append(holder.order, client)
+		}
+		if len(holder.order) > 0 {
+			t.order = append(t.order, holder)
 		}
 	}
 	return next
