@@ -52,7 +52,10 @@ func (e *election) tick() {
 			e.raft.forgetLeader()
 		}
 	}
-	if e.clock.now >= e.campaignAt && e.writer.writeTicks() <= 1 {
+	// Votes wait for the disks, so time in which this one is slow does not count. The turns then stay apart too.
+	if e.writer.writeTicks() > 1 {
+		e.campaignAt++
+	} else if e.clock.now >= e.campaignAt {
 		e.campaign()
 	}
 }
@@ -87,9 +90,9 @@ func (e *election) schedule(delay int) {
 // resetTimer follows a message from the leader.
 func (e *election) resetTimer() { e.schedule(e.timeout.ticks()) }
 
-// backoff is the wait, with jitter, before another campaign.
+// backoff is the wait, with jitter, before another campaign. If this replica's disk is slow, the voters' may be slower still.
 func (e *election) backoff(factor int) int {
-	least := factor*retryTicks + e.timeout.slackTicks()
+	least := factor*retryTicks + e.timeout.slackTicks() + min(e.writer.lastTicks, slowDiskTicks)/2
 	return least + e.random.IntN(least)
 }
 

@@ -61,12 +61,18 @@ func (l *leaderMonitor) tick() (reason string) {
 		// Being ahead is not enough: all disks may have stalled, and the follower's stalled last or resumed first.
 		if match <= l.raft.log.durable || l.clock.since(l.progressAt) >= slowDiskTicks/2 {
 			l.keptUpAt = l.clock.now
-		} else if min(writing, l.clock.since(l.keptUpAt)) >= slowDiskTicks {
+		} else if min(writing, l.clock.since(l.keptUpAt)) >= l.patienceFor(id) {
 			l.logger.Warn("handing over because the disk is slow", "to", id)
 			l.transfer.request(id, func(error) {})
 		}
 	}
 	return ""
+}
+
+// patienceFor is longer if the successor's disk is slow too. It may then be ahead by chance, and the election would take seconds.
+func (l *leaderMonitor) patienceFor(successor uint64) (ticks int) {
+	const clearlySlower = 8
+	return slowDiskTicks + clearlySlower*int(l.slowness.standing(successor).Disk/TickInterval)
 }
 
 // checkReplay hands over to a voter that can take writes now. An election cannot see to that, since the longest log must win it.

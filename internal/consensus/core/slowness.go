@@ -29,6 +29,8 @@ type Standing struct {
 	// Offer is its mean wait, with its disk's and its roughness, or 0 if it is not fit to lead.
 	Offer time.Duration `json:",omitempty"`
 	Slow  bool          `json:",omitempty"`
+	// Disk is how long its log's writes have lately taken, whether or not it is fit.
+	Disk time.Duration `json:",omitempty"`
 	// CostOfLeading is the wait at which it handed over, unless it has been slow since.
 	CostOfLeading time.Duration `json:",omitempty"`
 	// Unready says that it does not serve. Unlike the others, it is as fresh as the probe.
@@ -114,10 +116,10 @@ func (s *slowness) tick() {
 	keepsUp := s.serving() && s.raft.applied.Index >= s.committed && s.writer.writeTicks() < slowDiskTicks
 	s.committed = s.raft.state.Commit
 	s.excesses[copy(s.excesses[:], s.excesses[1:])] = ended.excess
-	if s.windows = append(s.windows, ended); len(s.windows) < judgedWindows {
+	s.windows = append(s.windows[max(len(s.windows)+1-judgedWindows, 0):], ended)
+	if s.own.Disk = s.mean().disk; len(s.windows) < judgedWindows {
 		return
 	}
-	s.windows = s.windows[len(s.windows)-judgedWindows:]
 	id, offer := s.quickest()
 	s.own.Offer, s.own.Slow = 0, id != raft.None && s.slowBeside(offer)
 	// Distance would stay the same if it led, but stalls and losses would grow with its traffic.
