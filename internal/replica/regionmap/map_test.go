@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -116,6 +117,22 @@ func TestDamagedMapGivesNoWholeSnapshot(t *testing.T) {
 	_, err := snapshot.WriteTo(&written)
 	require.ErrorContains(t, err, "the region map is damaged in memory: span 9999: region 10000 has store")
 	require.ErrorIs(t, newReplica(t).Restore(1, bufio.NewReader(&written), func() {}), io.ErrUnexpectedEOF)
+}
+
+func TestDamageInAnyPartFailsASnapshotBeforeItsEnd(t *testing.T) {
+	const regions = 40_000
+	for damaged := 0; damaged < regions; damaged += regions / 7 {
+		r, grid := loaded(t, regions)
+		bad := grid.Report(damaged)
+		bad.Epoch.ConfVer, bad.Peers = 2, []uint64{bad.Leader, bad.Leader}
+		require.Equal(t, []region.Verdict{region.Saved}, r.report(bad))
+		snapshot := r.Snapshot()
+		var written bytes.Buffer
+		_, err := snapshot.WriteTo(&written)
+		snapshot.Close()
+		require.ErrorContains(t, err, fmt.Sprintf("damaged in memory: span %d:", damaged))
+		require.Error(t, newReplica(t).Restore(1, bufio.NewReader(&written), func() {}))
+	}
 }
 
 func TestRestoreReplacesEverything(t *testing.T) {

@@ -1,11 +1,14 @@
 package regionmap
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/server/internal/replica/regiontree"
@@ -13,8 +16,12 @@ import (
 	"quarry.example/quarry/server/internal/serving/cores"
 )
 
-// writeBytes is how much of a snapshot is gathered for one write.
-const writeBytes = 16 << 10
+const (
+	// writeBytes is how much of a snapshot is gathered for one write, and checkBytes for one check.
+	writeBytes, checkBytes = 16 << 10, 256 << 10
+	// coresForBoth leave half free while a snapshot is encoded on one and checked on another.
+	coresForBoth = 4
+)
 
 // errSnapshotAbandoned ends a snapshot that was closed, or whose map was restored or closed,
 // before it had been written.
@@ -45,33 +52,56 @@ func (m *Map) Snapshot() *Snapshot {
 // WriteTo writes the snapshot, once, while entries go on being applied. They never wait for it,
 // so w may be slow. Equal maps give equal bytes.
 //
-// Each part is checked first. If the map proves damaged, WriteTo fails before the
+// What it writes is read back and checked meanwhile. If the map proves damaged, WriteTo fails before the
 // last part, and the caller must keep its earlier snapshot and its log.
 func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	for s.awaitsSweep() {
 		s.m.sweep()
 	}
-	var buffer []byte
+	var checking errgroup.Group
+	defer func() { err = cmp.Or(err, checking.Wait()) }()
+	var unchecked, spare []byte
 	for more := true; more; {
-		began := time.Now()
-		if buffer, more, err = s.step(buffer); err != nil {
+		began, start := time.Now(), len(unchecked)
+		if unchecked, more, err = s.step(unchecked); err != nil {
 			return written, err
 		}
-		if err := s.checker.Check(buffer, more); err != nil {
-			return written, fmt.Errorf("the region map is damaged in memory: %w", err)
+		part := unchecked[start:]
+		if len(unchecked) >= checkBytes || !more {
+			if err := s.beginCheck(&checking, unchecked, more); err != nil {
+				return written, err
+			}
+			unchecked, spare = spoil.Slice(spare), unchecked
 		}
 		// It takes at most half of the cores. Merely yielding a single one would leave the sockets unread.
 		if cores.Count() == 1 {
 			time.Sleep(time.Since(began))
 		}
-		n, err := w.Write(buffer)
+		n, err := w.Write(part)
 		written += int64(n)
 		if err != nil {
 			return written, err
 		}
-		buffer = spoil.Slice(buffer)
 	}
 	return written, nil
+}
+
+// beginCheck waits for the last check, and also for this one if it is the final one or has no core to itself. Checking is a
+// third of the work, and each second that a snapshot takes is one more for a restart to replay.
+func (s *Snapshot) beginCheck(checking *errgroup.Group, parts []byte, more bool) error {
+	if err := checking.Wait(); err != nil {
+		return err
+	}
+	checking.Go(func() error {
+		if err := s.checker.Check(parts, more); err != nil {
+			return fmt.Errorf("the region map is damaged in memory: %w", err)
+		}
+		return nil
+	})
+	if more && cores.Count() >= coresForBoth {
+		return nil
+	}
+	return checking.Wait()
 }
 
 func (s *Snapshot) awaitsSweep() bool {
@@ -86,7 +116,8 @@ func (s *Snapshot) step(buffer []byte) (_ []byte, more bool, err error) {
 	if s.follow(); s.reached == nil {
 		return nil, false, errSnapshotAbandoned
 	}
-	for more = true; more && len(buffer) < writeBytes; {
+	more = true
+	for end := len(buffer) + writeBytes; more && len(buffer) < end; {
 		buffer, more = s.snapshotter.Step(buffer)
 	}
 	return buffer, more, nil
