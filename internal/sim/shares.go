@@ -75,13 +75,13 @@ func demandsOf(w *workload.Workload) (demands []demand) {
 	return demands
 }
 
-// writtenIn returns about how many bytes a second are written to one of a cohort's ranges.
+// writtenIn returns about how many bytes a second are written to one of a cohort's ranges, on average.
 func writtenIn(w *workload.Workload, where *workload.Where) (perSecond float64) {
 	for i := range w.Load {
 		l := &w.Load[i]
 		overlap := max(min(l.Span[1], where.Span[1])-max(l.Span[0], where.Span[0]), 0)
 		if where.Width != nil {
-			overlap = min(overlap, float64(where.Width.IntAt(0.5))/float64(w.Cluster.Regions))
+			overlap *= min(float64(where.Width.IntAt(0.5))/float64(w.Cluster.Regions)/(where.Span[1]-where.Span[0]), 1)
 		}
 		if l.Kind == workload.Write && overlap > 0 {
 			perSecond += l.PerSecond * float64(l.Batch.IntAt(0.5)*l.ValueBytes.IntAt(0.5)) * overlap / (l.Span[1] - l.Span[0])
