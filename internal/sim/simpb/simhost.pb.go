@@ -70,7 +70,9 @@ type SimOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	// For a merge: the store must lead a region that starts at this key.
-	MergeAt       []byte `protobuf:"bytes,2,opt,name=merge_at,json=mergeAt,proto3" json:"merge_at,omitempty"`
+	MergeAt []byte `protobuf:"bytes,2,opt,name=merge_at,json=mergeAt,proto3" json:"merge_at,omitempty"`
+	// Set if the region has any history.
+	Keys          *quarryv1.KeyRange `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,10 +121,19 @@ func (x *SimOffer) GetMergeAt() []byte {
 	return nil
 }
 
+func (x *SimOffer) GetKeys() *quarryv1.KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type OfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each offer: why it is declined, or empty.
-	Objections    []string `protobuf:"bytes,1,rep,name=objections,proto3" json:"objections,omitempty"`
+	Objections []string `protobuf:"bytes,1,rep,name=objections,proto3" json:"objections,omitempty"`
+	// One for each offer: a timestamp up to which the host has the history of its keys already, or 0.
+	Kept          []uint64 `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +171,13 @@ func (*OfferResponse) Descriptor() ([]byte, []int) {
 func (x *OfferResponse) GetObjections() []string {
 	if x != nil {
 		return x.Objections
+	}
+	return nil
+}
+
+func (x *OfferResponse) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -234,8 +252,9 @@ func (x *SimVersion) GetTimestamp() uint64 {
 }
 
 type CopyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      []*SimVersion          `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Versions as a host's disk stores them, one after another.
+	Packed        []byte `protobuf:"bytes,2,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,9 +289,9 @@ func (*CopyRequest) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *CopyRequest) GetVersions() []*SimVersion {
+func (x *CopyRequest) GetPacked() []byte {
 	if x != nil {
-		return x.Versions
+		return x.Packed
 	}
 	return nil
 }
@@ -1221,22 +1240,24 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\n" +
 	"\x17quarry/v1/simhost.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\";\n" +
 	"\fOfferRequest\x12+\n" +
-	"\x06offers\x18\x01 \x03(\v2\x13.quarry.v1.SimOfferR\x06offers\";\n" +
+	"\x06offers\x18\x01 \x03(\v2\x13.quarry.v1.SimOfferR\x06offers\"d\n" +
 	"\bSimOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x19\n" +
-	"\bmerge_at\x18\x02 \x01(\fR\amergeAt\"/\n" +
+	"\bmerge_at\x18\x02 \x01(\fR\amergeAt\x12'\n" +
+	"\x04keys\x18\x03 \x01(\v2\x13.quarry.v1.KeyRangeR\x04keys\"C\n" +
 	"\rOfferResponse\x12\x1e\n" +
 	"\n" +
 	"objections\x18\x01 \x03(\tR\n" +
-	"objections\"l\n" +
+	"objections\x12\x12\n" +
+	"\x04kept\x18\x02 \x03(\x04R\x04kept\"l\n" +
 	"\n" +
 	"SimVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"@\n" +
-	"\vCopyRequest\x121\n" +
-	"\bversions\x18\x01 \x03(\v2\x15.quarry.v1.SimVersionR\bversions\"\x0e\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"+\n" +
+	"\vCopyRequest\x12\x16\n" +
+	"\x06packed\x18\x02 \x01(\fR\x06packedJ\x04\b\x01\x10\x02\"\x0e\n" +
 	"\fCopyResponse\"\x88\x01\n" +
 	"\fSimOpenWrite\x12/\n" +
 	"\aversion\x18\x01 \x01(\v2\x15.quarry.v1.SimVersionR\aversion\x12\x1d\n" +
@@ -1342,20 +1363,21 @@ var file_quarry_v1_simhost_proto_goTypes = []any{
 	(*SimHostRecord)(nil),       // 19: quarry.v1.SimHostRecord
 	(*SimRegionRecord)(nil),     // 20: quarry.v1.SimRegionRecord
 	(*SimReceipts)(nil),         // 21: quarry.v1.SimReceipts
-	(*quarryv1.Region)(nil),     // 22: quarry.v1.Region
+	(*quarryv1.KeyRange)(nil),   // 22: quarry.v1.KeyRange
+	(*quarryv1.Region)(nil),     // 23: quarry.v1.Region
 }
 var file_quarry_v1_simhost_proto_depIdxs = []int32{
 	1,  // 0: quarry.v1.OfferRequest.offers:type_name -> quarry.v1.SimOffer
-	3,  // 1: quarry.v1.CopyRequest.versions:type_name -> quarry.v1.SimVersion
+	22, // 1: quarry.v1.SimOffer.keys:type_name -> quarry.v1.KeyRange
 	3,  // 2: quarry.v1.SimOpenWrite.version:type_name -> quarry.v1.SimVersion
 	9,  // 3: quarry.v1.AdoptRequest.arrivals:type_name -> quarry.v1.SimArrival
 	7,  // 4: quarry.v1.SimArrival.handover:type_name -> quarry.v1.SimHandover
-	22, // 5: quarry.v1.SimArrival.region:type_name -> quarry.v1.Region
+	23, // 5: quarry.v1.SimArrival.region:type_name -> quarry.v1.Region
 	6,  // 6: quarry.v1.SimArrival.open_writes:type_name -> quarry.v1.SimOpenWrite
 	11, // 7: quarry.v1.AdoptResponse.adoptions:type_name -> quarry.v1.SimAdoption
 	12, // 8: quarry.v1.DelegateRequest.work:type_name -> quarry.v1.SimWork
 	6,  // 9: quarry.v1.OpenWritesRequest.writes:type_name -> quarry.v1.SimOpenWrite
-	22, // 10: quarry.v1.SimRegionRecord.region:type_name -> quarry.v1.Region
+	23, // 10: quarry.v1.SimRegionRecord.region:type_name -> quarry.v1.Region
 	7,  // 11: quarry.v1.SimRegionRecord.handover:type_name -> quarry.v1.SimHandover
 	0,  // 12: quarry.v1.SimHostService.Offer:input_type -> quarry.v1.OfferRequest
 	4,  // 13: quarry.v1.SimHostService.Copy:input_type -> quarry.v1.CopyRequest

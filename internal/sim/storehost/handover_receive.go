@@ -49,7 +49,11 @@ func (r *receiver) Offer(_ context.Context, request *simpb.OfferRequest) (*simpb
 	defer r.run.mu.Unlock()
 	response := &simpb.OfferResponse{}
 	for i, offer := range request.GetOffers() {
-		response.Objections = append(response.Objections, r.objectTo(offer))
+		var kept region.Timestamp
+		if offer.GetKeys() != nil {
+			kept = r.history.keptThrough(wire.RangeFromProto(offer.GetKeys()))
+		}
+		response.Objections, response.Kept = append(response.Objections, r.objectTo(offer)), append(response.Kept, uint64(kept))
 		r.run.yield(i)
 	}
 	return response, nil
@@ -69,14 +73,7 @@ func (r *receiver) Copy(ctx context.Context, request *simpb.CopyRequest) (*simpb
 	if !r.writes.enabled {
 		return nil, errNoWrites
 	}
-	return &simpb.CopyResponse{}, r.batches.updateAndWait(ctx, func() error {
-		for i, version := range request.GetVersions() {
-			change := versionFromProto(version)
-			r.history.add(&change, r.regions.keys.SlotOf(change.Key))
-			r.run.yield(i)
-		}
-		return nil
-	})
+	return &simpb.CopyResponse{}, r.batches.updateAndWait(ctx, func() error { return refusal.Invalid.If(r.history.addPacked(request.GetPacked())) })
 }
 
 func (r *receiver) Adopt(ctx context.Context, request *simpb.AdoptRequest) (*simpb.AdoptResponse, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
@@ -74,6 +75,7 @@ func (m *mover) abort(mv *move, cause error) {
 
 // finish forgets a region that the receiver has saved.
 func (m *mover) finish(mv *move, adoption *simpb.SimAdoption) {
+	m.history.keep(mv.keys, mv.copied)
 	m.regions.markLed(mv.row)
 	m.regions.saveRemoval(mv.row.ID)
 	delete(m.leaving, mv.row.Handle())
@@ -127,16 +129,29 @@ func (m *mover) offer(mv *move) error {
 		}
 		mv.to.Store, request.Store, request.MergeAt = right.Leader, right.Leader, mv.keys.End
 	}
-	objection, err := m.offers.ask(request.GetStore(), request)
-	if objection != "" {
-		return refusal.Unavailable.Because("%s", objection)
+	if m.history.mayHave(mv.keys, 0) {
+		request.Keys = wire.RangeToProto(mv.keys)
 	}
+	answer, err := m.offers.ask(request.GetStore(), request)
+	if answer.objection != "" {
+		return refusal.Unavailable.Because("%s", answer.objection)
+	}
+	mv.copied = answer.kept
 	return err
 }
 
-func (m *mover) sendOffers(store uint64, offers []*simpb.SimOffer) ([]string, error) {
+// reply is the answer to one offer.
+type reply struct {
+	objection string
+	kept      region.Timestamp
+}
+
+func (m *mover) sendOffers(store uint64, offers []*simpb.SimOffer) (replies []reply, _ error) {
 	response, err := call(m.peers, store, quickCallTimeout, simpb.SimHostServiceClient.Offer, &simpb.OfferRequest{Offers: offers})
-	return response.GetObjections(), err
+	for i, kept := range response.GetKept()[:min(len(response.GetKept()), len(response.GetObjections()))] {
+		replies = append(replies, reply{response.GetObjections()[i], region.Timestamp(kept)})
+	}
+	return replies, err
 }
 
 func (m *mover) sendArrivals(store uint64, arrivals []*simpb.SimArrival) ([]*simpb.SimAdoption, error) {
@@ -168,10 +183,8 @@ func (m *mover) copyHistory(mv *move, afterFullMessage func()) error {
 		request, size = &simpb.CopyRequest{}, 0
 		return err
 	}
-	err := m.history.since(mv.keys, mv.copied, func(change region.Change) error {
-		change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
-		request.Versions = append(request.Versions, versionToProto(&change))
-		size += len(change.Key) + len(change.Value) + versionOverhead
+	err := m.history.since(mv.keys, mv.copied, func(packed []byte, length int) error {
+		request.Packed, size = append(request.Packed, packed...), size+length+versionOverhead
 		if size < copyBytes {
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
@@ -37,10 +38,12 @@ type history struct {
 	trimmed atomic.Uint64
 	// served counts the bytes of the keys and values read for feed servers.
 	served atomic.Uint64
+	// kept is guarded by the lock. Without it, each move of a hot region would cost more than the last.
+	kept *keymap.Map[region.Timestamp]
 }
 
 func newHistory(run *runner, d *hostdisk.Disk, batches *batchWriter) *history {
-	h := &history{run: run, disk: d, batches: batches}
+	h := &history{run: run, disk: d, batches: batches, kept: keymap.New[region.Timestamp](0, nil)}
 	h.trimmed.Store(batches.record.GetTrimmed())
 	return h
 }
@@ -75,8 +78,31 @@ func (h *history) buildIndex(keys *keyspace.Map) error {
 // add puts a version in the open batch. The slot is that of its key.
 func (h *history) add(change *region.Change, slot int) {
 	h.batches.open.AddVersion(change, slot)
-	raise(&h.batches.newestVersion, change.Timestamp)
-	raise(h.index.cell(slot), change.Timestamp)
+	h.added(slot, change.Timestamp)
+}
+
+// addPacked is add for what another host's since has given.
+func (h *history) addPacked(packed []byte) error { return h.batches.open.AddPacked(packed, h.added) }
+
+func (h *history) added(slot int, ts region.Timestamp) {
+	raise(&h.batches.newestVersion, ts)
+	raise(h.index.cell(slot), ts)
+}
+
+// keep notes that the disk has all versions up to a timestamp of some keys that are leaving.
+func (h *history) keep(keys region.Range, through region.Timestamp) {
+	if h.mayHave(keys, 0) {
+		h.kept.Set(keys, through)
+	}
+}
+
+// keptThrough returns a timestamp up to which keys that are to come back need no copy.
+func (h *history) keptThrough(keys region.Range) region.Timestamp {
+	through := hostdisk.Newest
+	for _, kept := range h.kept.Pieces(keys) {
+		through = min(through, kept)
+	}
+	return through
 }
 
 // mayHave reports whether keys may have a version later than after.
@@ -129,11 +155,11 @@ func (h *history) trimLoop(cluster *client.Client) {
 type visitor = func(region.Change) error
 
 // since visits all of a range's versions that are later than after, however much has been trimmed.
-func (h *history) since(keys region.Range, after region.Timestamp, yield visitor) error {
+func (h *history) since(keys region.Range, after region.Timestamp, yield func(packed []byte, length int) error) error {
 	if !h.mayHave(keys, after) {
 		return nil
 	}
-	return h.disk.History(keys, after, hostdisk.Newest, yield)
+	return h.disk.Packed(keys, after, yield)
 }
 
 func (h *history) History(keys region.Range, after, through region.Timestamp, yield visitor) error {

@@ -26,7 +26,7 @@ type mover struct {
 	topology  *topology
 	hostIndex int
 
-	offers   *courier[*simpb.SimOffer, string]
+	offers   *courier[*simpb.SimOffer, reply]
 	arrivals *courier[*simpb.SimArrival, *simpb.SimAdoption]
 
 	// leaving holds the handovers by region, and queued those of them that have yet to begin.

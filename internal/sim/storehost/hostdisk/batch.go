@@ -57,6 +57,20 @@ func (b *Batch) AddVersion(change *region.Change, slot int) {
 	b.block = appendVersion(b.block, change, slot)
 }
 
+// AddPacked saves versions that Disk.Packed has given, and tells added of each.
+func (b *Batch) AddPacked(packed []byte, added func(slot int, ts region.Timestamp)) error {
+	for rest := packed; len(rest) > 0; {
+		if len(rest) < headerBytes || len(rest) < firstLength(rest) {
+			return errors.New("a packed version is cut short")
+		}
+		v := firstVersion(rest)
+		added(int(v.slot()), v.timestamp())
+		rest = rest[len(v):]
+	}
+	b.block = append(b.block, packed...)
+	return nil
+}
+
 // Commit saves the batch and the host's record with one sync, and only then shows its versions to
 // reads: a feed must never carry a change that a crash could take back. The batch cannot be used again.
 func (b *Batch) Commit(host *simpb.SimHostRecord) error {

@@ -35,12 +35,14 @@ func appendVersion(out []byte, change *region.Change, slot int) []byte {
 }
 
 // firstVersion returns the version that data begins with.
-func firstVersion(data []byte) version {
+func firstVersion(data []byte) version { return data[:firstLength(data)] }
+
+func firstLength(data []byte) int {
 	length := order.Uint32(data[valueLengthAt:]) &^ deletedMark
 	if length&repeatsMark != 0 {
 		length = wordBytes
 	}
-	return data[:headerBytes+int(order.Uint16(data[keyLengthAt:]))+int(length)]
+	return headerBytes + int(order.Uint16(data[keyLengthAt:])) + int(length)
 }
 
 func (v version) slot() uint32                { return order.Uint32(v) }

@@ -36,6 +36,16 @@ func (d *Disk) History(keys region.Range, after, upTo region.Timestamp, visit fu
 	return err
 }
 
+// Packed visits the versions that are later than after, as Batch.AddPacked takes them, and with the length of their keys and values.
+func (d *Disk) Packed(keys region.Range, after region.Timestamp, visit func(packed []byte, length int) error) (err error) {
+	next, done := d.read(keys, after, Newest)
+	defer done()
+	for v := next(); v != nil && err == nil; v = next() {
+		err = visit(v, len(v.key())+int(order.Uint32(v[valueLengthAt:])&^(deletedMark|repeatsMark)))
+	}
+	return err
+}
+
 // Contents visits, in key order, each key's last version up to at, unless that is a delete.
 func (d *Disk) Contents(keys region.Range, at region.Timestamp, visit func(region.Change) error) (err error) {
 	next, done := d.read(keys, 0, at)
