@@ -154,14 +154,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	}
 	t.trust(r.Epoch.Version)
 	covered := t.overlap.slots
-	var left, right uint32
-	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
-		right = t.addGap(r.Range.End, r.Leader, last.version, last.heard.forGap(), last.leaf)
-	}
-	slot := covered[0]
-	if !t.overlap.sameStart {
-		left, slot = slot, t.addGap(r.Range.Start, r.Leader, 0, heardAt(0, t.tombstones.cycle), t.records.At(slot).leaf)
-	}
+	left, slot, right := t.addBorders(r)
 	// In this order the leaf's highest version has risen, and need not be looked for after each drop.
 	t.occupy(r, slot, bytes, keys)
 	t.records.At(slot).heard.markReset(reset)
@@ -175,6 +168,26 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	if !t.prepaid {
 		t.tidy(1)
 	}
+}
+
+// addBorders starts a gap at each end of r where no span of t.overlap starts. It returns the gap where r starts, and those
+// that are left before and after r, or 0. Two keys in one span enter its leaf together.
+func (t *Tree) addBorders(r *region.Report) (left, slot, right uint32) {
+	o := &t.overlap
+	slot, first, last := o.slots[0], t.records.At(o.slots[0]), t.records.At(o.slots[len(o.slots)-1])
+	if !o.sameStart {
+		left, slot = slot, t.addGap(r.Range.Start, r.Leader, 0, heardAt(0, t.tombstones.cycle))
+		if first != last || t.run.IsFull() {
+			t.order.InsertRun(&t.run, first.leaf)
+		}
+	}
+	if !o.sameEnd {
+		right = t.addGap(r.Range.End, r.Leader, last.version, last.heard.forGap())
+	}
+	if !t.carving {
+		t.order.InsertRun(&t.run, last.leaf)
+	}
+	return left, slot, right
 }
 
 // tidy does the sweeping and compacting that so many reshapes owe.
@@ -231,14 +244,12 @@ func (t *Tree) unfile(slot uint32, held *record) {
 	t.peers.RetireList(held.peers)
 }
 
-// addGap starts a store's gap at a key where no span starts, probably in the leaf near.
-func (t *Tree) addGap(start []byte, store, floor uint64, heard heard, near keytree.Leaf) uint32 {
+// addGap starts a store's gap at a key where no span starts. The key waits in t.run.
+func (t *Tree) addGap(start []byte, store, floor uint64, heard heard) uint32 {
 	slot, gap := t.records.Alloc()
 	*gap = record{version: floor, counter: t.gapHolder(t.stores.number(store)), heard: heard, keyBytes: uint16(len(start))}
 	t.count(gap)
-	if t.run.Add(start, slot); !t.carving {
-		t.order.InsertRun(&t.run, near)
-	}
+	t.run.Add(start, slot)
 	return slot
 }
 

@@ -1,6 +1,10 @@
 package regiontree
 
-import "quarry.example/quarry/server/internal/replica/slab"
+import (
+	"slices"
+
+	"quarry.example/quarry/server/internal/replica/slab"
+)
 
 // queuedIDs is a map from IDs. Unlike Go's own, it gives its memory back as it empties, and can be fetched ahead, without which
 // it takes half of an eviction's time. It has parts, so that resizing one is quick. The nil value is empty, and can only be read.
@@ -68,14 +72,19 @@ func (q *queuedIDs) get(id uint64) queued {
 
 // warm fetches the cells of a few IDs together.
 func (q *queuedIDs) warm(ids []uint64) {
-	homes := make([]*[2]queuedCell, 0, slab.WarmGroup)
-	for i := 0; q != nil && i < min(len(ids), cap(homes)); i++ {
-		hash := q.hash(ids[i])
-		if p := &q.parts[hash>>(32-partBits)]; p.count > 0 {
-			homes = append(homes, (*[2]queuedCell)(p.cells[min(p.home(hash), len(p.cells)-2):]))
-		}
+	if q == nil {
+		return
 	}
-	slab.PrefetchAll(homes)
+	for group := range slices.Chunk(ids, idGroup) {
+		homes := make([]*[2]queuedCell, 0, idGroup)
+		for _, id := range group {
+			hash := q.hash(id)
+			if p := &q.parts[hash>>(32-partBits)]; p.count > 0 {
+				homes = append(homes, (*[2]queuedCell)(p.cells[min(p.home(hash), len(p.cells)-2):]))
+			}
+		}
+		slab.PrefetchAll(homes)
+	}
 }
 
 func (q *queuedIDs) set(id uint64, known queued) {

@@ -141,6 +141,7 @@ func (t *Tree) findPasts(pieces []region.Report) []past {
 	return pasts
 }
 
+// idGroup is how many IDs are fetched for together, where they come in a long row.
 const idGroup = 16
 
 // warmIDs fetches the buckets of the next group of pieces, if the one at place at starts a group.
@@ -166,8 +167,7 @@ func (t *Tree) warmPasts(pieces []region.Report, at int) {
 	for i := at + idGroup; i < min(at+2*idGroup, len(pieces)); i++ {
 		ids = append(ids, pieces[i].ID)
 	}
-	t.tombstones.recent.byID.warm(ids)
-	t.tombstones.older.byID.warm(ids)
+	t.tombstones.warm(ids)
 }
 
 // alike reports whether two pieces may be in one series.

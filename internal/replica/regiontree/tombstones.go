@@ -139,6 +139,7 @@ func (t *Tree) compactOne(bridged func(low, high uint64) bool) {
 	if t.recentIsDue() {
 		m.ripe, m.beforeCycle = max(m.ripe-1, 0), max(m.beforeCycle-1, 0)
 		m.endAmnesties()
+		t.warmCompaction()
 		switch gone, last := m.recent.pop(); {
 		case !last || t.ids.find(gone.id) != 0:
 		case gone.partial || m.older.byID.get(gone.id).count != 0:

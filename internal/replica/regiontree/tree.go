@@ -76,15 +76,16 @@ type Tree struct {
 	carving bool
 
 	// Working space for judging.
-	present State
-	view    View
-	members members
-	cursor  keytree.Cursor
-	overlap overlap
-	growth  growth
-	last    keytree.Cursor
-	swept   keytree.Cursor
-	warming [3][]uint32
+	present    State
+	view       View
+	members    members
+	cursor     keytree.Cursor
+	overlap    overlap
+	growth     growth
+	last       keytree.Cursor
+	swept      keytree.Cursor
+	warming    [3][]uint32
+	warmingIDs []uint64
 	// near is a slot, in any state, that the next new ID is likely to lie beside.
 	near uint32
 	// visits counts the spans walked over or swept and the IDs looked up, so that the work can be priced, and tests can bound it.
@@ -110,7 +111,8 @@ var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16, allowan
 // New returns a map that is one gap.
 func New() *Tree {
 	t := newEmpty()
-	t.addGap(nil, 0, 0, heardAt(0, !t.tombstones.cycle), 0)
+	t.addGap(nil, 0, 0, heardAt(0, !t.tombstones.cycle))
+	t.order.InsertRun(&t.run, 0)
 	return t
 }
 

@@ -21,12 +21,15 @@ func (t *Tree) Warm(hints []Hint) {
 // misses, so each link is fetched for all of them together.
 func (t *Tree) WarmReports(reports []region.Report, hints []Hint) {
 	t.Warm(hints)
-	leaves, homes, beside := t.warming[0][:0], t.warming[1][:0], t.warming[2][:0]
+	leaves, homes, newIDs := t.warming[0][:0], t.warming[1][:0], t.warmingIDs[:0]
 	for i, slot := range hints {
 		if r := &reports[i]; !r.Short {
 			held := t.records.At(slot)
 			if leaves = append(leaves, held.leaf); held.id != r.ID || held.version != r.Epoch.Version {
 				homes = append(homes, t.ids.homeOf(r.ID))
+			}
+			if held.id != r.ID {
+				newIDs = append(newIDs, r.ID)
 			}
 			if held.id != r.ID && t.tombstones.runs.count >= t.limits.freeRuns {
 				homes = append(homes, t.ids.homeOf(r.ID-1), t.ids.homeOf(r.ID+1))
@@ -34,17 +37,51 @@ func (t *Tree) WarmReports(reports []region.Report, hints []Hint) {
 		}
 	}
 	t.ids.buckets.Warm(homes)
+	t.tombstones.warm(newIDs)
 	if t.order.Warm(leaves); len(homes) > 0 && !t.Sweeping() {
 		t.order.WarmAround(leaves)
-		for i, slot := range hints {
-			if held := t.records.At(slot); !reports[i].Short && held.kind() != Unused && held.version < reports[i].Epoch.Version {
-				before, after := t.order.Neighbours(held.leaf, slot)
-				beside = append(beside, before, after)
+		t.warmNeighbours(reports, hints)
+	}
+	t.warming[0], t.warming[1], t.warmingIDs = leaves, homes, newIDs
+}
+
+// warmNeighbours fetches the spans beside those that some reports reshape, and what it takes for a merge to evict them.
+func (t *Tree) warmNeighbours(reports []region.Report, hints []Hint) {
+	beside, merged := t.warming[2][:0], make([]uint32, 0, keytree.Fanout)
+	for i, slot := range hints {
+		if r, held := &reports[i], t.records.At(slot); !r.Short && held.kind() != Unused && held.version < r.Epoch.Version {
+			before, after := t.order.Neighbours(held.leaf, slot)
+			if beside = append(beside, before, after); held.id == r.ID && len(merged) < cap(merged) {
+				merged = append(merged, before, after)
 			}
 		}
-		t.records.Warm(beside)
 	}
-	t.warming = [...][]uint32{leaves, homes, beside}
+	t.records.Warm(beside)
+	t.warmDepartures(merged, t.tombstones.recent.byID)
+	t.warming[2] = beside
+}
+
+func (m *tombstones) warm(ids []uint64) {
+	if len(ids) > 0 {
+		m.recent.byID.warm(ids)
+		m.older.byID.warm(ids)
+	}
+}
+
+// warmCompaction fetches for the next group of recent tombstones but one, whenever a group has been compacted. None may await the sweep.
+func (t *Tree) warmCompaction() {
+	recent := &t.tombstones.recent
+	if recent.head%idGroup != 0 || recent.count < 2*idGroup {
+		return
+	}
+	var ids [idGroup]uint64
+	var homes [idGroup]uint32
+	for i := range ids {
+		ids[i] = recent.at(idGroup + i).id
+		homes[i] = t.ids.homeOf(ids[i])
+	}
+	t.tombstones.warm(ids[:])
+	t.ids.buckets.Warm(homes[:])
 }
 
 // WarmStores fetches the numbers and the books of some stores.

@@ -36,6 +36,8 @@ type Table struct {
 	sorted []*store
 	// likely has, by the last bits of an ID, the last store added.
 	likely [likelyStores]*store
+	// likelyIDs has their IDs, which are all that Known needs.
+	likelyIDs [likelyStores]uint64
 	// removed counts those of them that have been removed.
 	removed int
 	// changed is the last position at which any record changed.
@@ -143,7 +145,7 @@ func (t *Table) checkRoomFor(id uint64) error {
 func (t *Table) add(id uint64) *store {
 	if t.byID[id] == nil {
 		t.byID[id] = &store{record: record{id: id}}
-		t.likely[id%likelyStores] = t.byID[id]
+		t.likely[id%likelyStores], t.likelyIDs[id%likelyStores] = t.byID[id], id
 		at, _ := t.search(id)
 		t.sorted = slices.Insert(t.sorted, at, t.byID[id])
 	}
@@ -179,7 +181,9 @@ func (t *Table) NoteSeen(at rules.Step, id, seen uint64) {
 }
 
 // Known says whether a store was ever registered.
-func (t *Table) Known(id uint64) bool { return t.quickly(id) != nil }
+func (t *Table) Known(id uint64) bool {
+	return id != 0 && t.likelyIDs[id%likelyStores] == id || t.byID[id] != nil
+}
 
 // Count returns how many stores are registered and not removed.
 func (t *Table) Count() int { return len(t.sorted) - t.removed }

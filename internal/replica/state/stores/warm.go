@@ -18,7 +18,7 @@ func (t *Table) quickly(id uint64) *store {
 	return t.byID[id]
 }
 
-// Warm fetches what Hear and Known will need of some stores.
+// Warm fetches what Hear will need of some stores.
 func (t *Table) Warm(ids []uint64) {
 	type front [unsafe.Offsetof(store{}.registered)]byte
 	var fronts [slab.WarmGroup]*front
