@@ -94,6 +94,7 @@ func (t *Tree) findSeries(pieces []region.Report) (judged []region.Report, all [
 	pasts := t.findPasts(pieces)
 	// With many runs, the price of a new ID depends on whether those beside it have been used.
 	inOrder := t.tombstones.runs.count >= t.limits.freeRuns
+	copied := 0
 	for start, end := 0, 1; start < len(pieces); start, end = end, end+1 {
 		past := pasts[start]
 		for past != needsJudging && end < len(pieces) && pasts[end] == past && alike(&pieces[start], &pieces[end]) &&
@@ -104,14 +105,15 @@ func (t *Tree) findSeries(pieces []region.Report) (judged []region.Report, all [
 		if last := end - 1; end-start >= shortestSeries {
 			whole := pieces[start]
 			if whole.Range.End = pieces[last].Range.Start; t.survey(&whole, 0) == 0 && len(t.overlap.slots) == 1 && !t.overlap.sameEnd {
-				all = append(all, series{len(judged), pieces[start+1 : last], past})
-				judged = append(judged, whole, pieces[last])
-				continue
+				judged, copied = append(append(judged, pieces[copied:start]...), whole), last
+				all = append(all, series{len(judged) - 1, pieces[start+1 : last], past})
 			}
 		}
-		judged = append(judged, pieces[start:end]...)
 	}
-	return judged, all
+	if all == nil {
+		return pieces, nil
+	}
+	return append(judged, pieces[copied:]...), all
 }
 
 // findPasts returns that of each piece.

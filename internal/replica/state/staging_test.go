@@ -230,6 +230,39 @@ func BenchmarkLongSplit(b *testing.B) {
 	}
 }
 
+// BenchmarkSplitSentAgain reports the last entry of a split that the map has, or has since merged. Run it with -benchtime 20x.
+func BenchmarkSplitSentAgain(b *testing.B) {
+	l, t := newLog(b), newTraffic()
+	t.load(l)
+	l.Map.IsNews = func(uint64) bool { return false }
+	whole := t.full(7)
+	parts := inParts(1, divided(whole, region.MaxPieces, uint64(2*t.grid.Regions), 0), 740)
+	send := func(b *testing.B) {
+		var last []time.Duration
+		for b.Loop() {
+			last = append(last, l.lastOf(parts))
+		}
+		slices.Sort(last)
+		b.ReportMetric(float64(last[len(last)/2].Microseconds()), "last-median-µs")
+	}
+	l.lastOf(parts)
+	b.Run("saved", send)
+	whole.Epoch.Version += 2
+	l.announce(whole)
+	b.Run("merged", send)
+}
+
+// lastOf applies some parts, and returns the time of the last.
+func (l *log) lastOf(parts [][]byte) (took time.Duration) {
+	for _, payload := range parts {
+		start := time.Now()
+		require.NoError(l, l.command(SplitPart, payload).Err)
+		took = time.Since(start)
+	}
+	applyAndIndex(l, nil)
+	return took
+}
+
 // BenchmarkBroadChange reports the last entry of a change whose pieces each replace 16 regions. Run it with -benchtime 5x.
 func BenchmarkBroadChange(b *testing.B) {
 	const width = 16
@@ -244,14 +277,8 @@ func BenchmarkBroadChange(b *testing.B) {
 			pieces[i].Epoch.Version, pieces[i].Range.End = 100, t.grid.Key(next+width)
 			next += width
 		}
-		var took time.Duration
-		for _, payload := range inParts(1, pieces, 740) {
-			start := time.Now()
-			require.Equal(b, wire.AppendUints(nil, l.position+1), l.command(SplitPart, payload).Body)
-			took = time.Since(start)
-		}
-		last = append(last, took)
-		applyAndIndex(l, nil)
+		last = append(last, l.lastOf(inParts(1, pieces, 740)))
+		require.EqualValues(b, t.grid.Regions-next+next/width, l.Map.Stats().Regions)
 	}
 	slices.Sort(last)
 	b.ReportMetric(float64(last[len(last)/2].Milliseconds()), "last-median-ms")
