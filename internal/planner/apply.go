@@ -184,6 +184,9 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 		a.ended = o.EndNumber
 		switch m, ours := a.ours[o.ID]; {
 		case !ours:
+		case m.interim && o.Outcome == client.OrderDeclined:
+			a.pauses.begin(m)
+		case m.interim:
 		case o.Outcome == client.OrderDone:
 			a.Moved, a.MovedBytes = a.Moved+1, a.MovedBytes+m.Bytes*uint64(len(m.joining))
 		case o.Outcome == client.OrderDeclined:
@@ -195,9 +198,9 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 		delete(a.ours, o.ID)
 	}
 	// The cluster keeps only so many that have ended.
-	maps.DeleteFunc(a.ours, func(id uint64, _ *Move) bool {
+	maps.DeleteFunc(a.ours, func(id uint64, m *Move) bool {
 		_, found := slices.BinarySearchFunc(pending, id, func(o client.Order, id uint64) int { return cmp.Compare(o.ID, id) })
-		if !found {
+		if !found && !m.interim {
 			a.Skipped++
 		}
 		return !found
@@ -254,12 +257,26 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 		}
 	}
 	most = min(most, int(a.pace.Tokens()))
+	ordered := map[uint64]bool{}
+	for i := range pending {
+		if _, ours := a.ours[pending[i].ID]; ours {
+			ordered[pending[i].Region.ID] = true
+		}
+	}
 	var waiting []*Move
 	// awaited has the purpose of the first move that waits for each store. Less urgent ones would otherwise keep a large region out.
 	awaited := map[uint64]Purpose{}
 	for len(a.queue) > 0 && len(chosen) < most && len(waiting) < lookAhead {
 		m := a.queue[0]
 		a.queue = a.queue[1:]
+		if m.handOver != nil && !a.pauses.holds(m.Region, m.Purpose, m.handOver) {
+			chosen, ordered[m.Region] = append(chosen, m.handOver), true
+			m.sender, m.handOver = m.handOver.Leader, nil
+		}
+		if ordered[m.Region] {
+			waiting = append(waiting, m)
+			continue
+		}
 		full := func(store uint64) bool {
 			lacks := busy[store] > 0 && busy[store]+m.Bytes > a.limits.StoreBytes
 			if lacks && m.Purpose <= Drain {
@@ -307,7 +324,7 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 	for i, m := range moves {
 		if o := m.order(&spans[2*i].Region, &spans[2*i+1].Region, a.roster); m.isCurrent(&o) && len(o.Steps) > 0 {
 			orders, ordered = append(orders, o), append(ordered, m)
-		} else {
+		} else if !m.interim {
 			a.Skipped++
 		}
 	}
@@ -316,6 +333,8 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 		switch m := ordered[i]; {
 		case answer.Err == nil:
 			a.ours[answer.ID] = m
+		case m.interim:
+			a.pauses.begin(m)
 		case errors.Is(answer.Err, client.ErrOverloaded):
 			a.queue = append(a.queue, m)
 		case errors.Is(answer.Err, client.ErrNotFound), m.Purpose == Merge:

@@ -203,7 +203,9 @@ func (p *planner) keepsEven(r, neighbour *entry, held, led *band) bool {
 	bytes, from, to := int64(r.bytes), p.peersOf(r), p.peersOf(neighbour)
 	for _, store := range to {
 		s := &p.loads[store]
-		if !slices.Contains(from, store) && (s.condition != working || bytes > 0 && (p.heldWith(store, bytes) > held.high || bytes > s.room)) {
+		// Even a region that is empty can have history.
+		hasRoom := bytes < s.room
+		if !slices.Contains(from, store) && (s.condition != working || !hasRoom || bytes > 0 && p.heldWith(store, bytes) > held.high) {
 			return false
 		}
 	}

@@ -63,6 +63,26 @@ func (p *planner) handOver(index int, purpose Purpose) {
 	p.set(index, purpose, p.peersOf(r), p.leaderAmong(r, p.peersOf(r)))
 }
 
+// interimHandOver returns the move that gives a draining leader's place to a peer that stays, or nil if there is none.
+func (p *planner) interimHandOver(r *entry, c *change) *Move {
+	if p.loads[r.leader].condition != draining {
+		return nil
+	}
+	staying := slices.DeleteFunc(slices.Clone(p.peersOf(r)), func(peer place) bool { return peer == r.leader || !slices.Contains(c.peers, peer) })
+	successor := p.leaderAmong(r, staying)
+	if slices.Contains(staying, c.leader) && p.claimOf(r, c.leader) != noClaim {
+		successor = c.leader
+	}
+	if successor < 0 {
+		return nil
+	}
+	m := &Move{Purpose: c.purpose, Region: r.id, Leader: p.ids[successor], epoch: r.epoch, interim: true}
+	for _, peer := range p.peersOf(r) {
+		m.Peers = append(m.Peers, p.ids[peer])
+	}
+	return m
+}
+
 // withPreferred puts one of the peers on a store that is to lead, if none is, and if that leaves them as far apart.
 func (p *planner) withPreferred(r *entry, peers []place) []place {
 	k := p.policyOf(r)

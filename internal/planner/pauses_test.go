@@ -11,7 +11,7 @@ import (
 func TestADeclinedOrderIsGivenEverMoreRarely(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 4, 0, 0)
-		w.put(100, 1, 2, 3)
+		w.put(100, 2, 1, 3)
 		w.stores[0].Draining = true
 		var last *applier
 		// givenIn has a planner run for a while beside stores that decline everything.

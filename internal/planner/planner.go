@@ -427,6 +427,9 @@ func (p *planner) describe(plan *Plan) {
 				silent: p.silentAmong(p.peersOf(r)), From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
 				shed: p.shedBy(r, c.peers), keys: c.keys, tenants: c.tenants,
 			})
+			if joining > 0 {
+				plan.Moves[len(plan.Moves)-1].handOver = p.interimHandOver(r, c)
+			}
 		}
 	}
 	plan.Blocked = p.blocked(func(*entry) bool { return true })

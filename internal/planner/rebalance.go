@@ -145,6 +145,10 @@ type Move struct {
 	epoch   region.Epoch
 	sender  uint64
 	joining []uint64
+	// handOver, if set, first takes the lead from a draining store, which then need not wait for the copy, nor make it.
+	handOver *Move
+	// interim says that this is another move's handOver, and counts for nothing.
+	interim bool
 	// shed are the learners that are to go.
 	shed []uint64
 	// otherEpoch is that of the neighbour in a merge. The two must be smaller than below together.

@@ -204,6 +204,7 @@ func TestApplySkipsChangedRegionsAndStopsAtAFailure(t *testing.T) {
 	// The second move would be an hour later, and the client fails once the first is made.
 	failing := l.Client()
 	plan.Moves = moves[4:6]
+	plan.Moves[0].handOver = nil // That would be an order of its own.
 	outcome, err = Apply(t.Context(), failing, plan, Limits{StoreBytes: 1 << 30, PerSecond: 1.0 / 3600}, func(o Outcome) {
 		if o.Moved > 0 {
 			failing.Close()

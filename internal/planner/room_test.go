@@ -32,3 +32,18 @@ func TestEmptyRegionsMergeThoughAllAreEmpty(t *testing.T) {
 	options.MergeBelow = 16 << 20
 	require.Equal(t, Merge, w.plan(options).Moves[0].Purpose)
 }
+
+func TestNoMergeIsPlannedThatAFullStoreWouldDecline(t *testing.T) {
+	w, options := newWorld(t, 3, 0, 0), usual
+	options.MergeBelow = 16 << 20
+	w.put(0, 1)
+	w.put(0, 2)
+	for i := range w.stores {
+		w.stores[i].Capacity, w.stores[i].Available = 1<<30, 1<<20
+	}
+	require.Empty(t, w.plan(options).Moves)
+	w.put(0, 2)
+	moves := w.plan(options).Moves
+	require.Len(t, moves, 1, "neighbours on one store need no room")
+	require.Empty(t, moves[0].joining)
+}

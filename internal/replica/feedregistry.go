@@ -127,7 +127,11 @@ func (s feedRegistryService) ListFeedServers(_ *quarryv1.ListFeedServersRequest)
 }
 
 func (s feedRegistryService) ListSubscriptions(request *quarryv1.ListSubscriptionsRequest) *quarryv1.ListSubscriptionsResponse {
-	page, more := reading.TrimPage(s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage), time.Now().UnixMilli()))
+	list := s.state.Subscriptions
+	if request.GetOnlyExpired() {
+		list = s.state.ExpiredSubscriptions
+	}
+	page, more := reading.TrimPage(list(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage), time.Now().UnixMilli()))
 	return &quarryv1.ListSubscriptionsResponse{Subscriptions: page, More: more}
 }
 

@@ -211,14 +211,21 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 
 // Subscriptions returns every named subscription, in order of name.
 func (c *Client) Subscriptions(ctx context.Context) ([]NamedSubscription, error) {
-	return c.listSubscriptions(ctx, "", "")
+	return c.listSubscriptions(ctx, new(quarryv1.ListSubscriptionsRequest), "")
 }
 
-// listSubscriptions returns the subscriptions named after after. Unless through is empty, it stops
+// ExpiredSubscriptions is Subscriptions for those with HistoryExpired.
+func (c *Client) ExpiredSubscriptions(ctx context.Context) ([]NamedSubscription, error) {
+	listed, err := c.listSubscriptions(ctx, &quarryv1.ListSubscriptionsRequest{OnlyExpired: true}, "")
+	// A replica of v0.8.0 lists all.
+	return slices.DeleteFunc(listed, func(s NamedSubscription) bool { return !s.HistoryExpired }), err
+}
+
+// listSubscriptions returns the subscriptions of every page. Unless through is empty, it stops
 // at the page that reaches that name.
-func (c *Client) listSubscriptions(ctx context.Context, after, through string) ([]NamedSubscription, error) {
+func (c *Client) listSubscriptions(ctx context.Context, request *quarryv1.ListSubscriptionsRequest, through string) ([]NamedSubscription, error) {
 	var all []NamedSubscription
-	for request := (&quarryv1.ListSubscriptionsRequest{After: after}); ; request.After = all[len(all)-1].Name {
+	for ; ; request.After = all[len(all)-1].Name {
 		page, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.ListSubscriptions, request)
 		if err != nil {
 			return nil, err
@@ -238,7 +245,7 @@ func (c *Client) Subscription(ctx context.Context, name string) (NamedSubscripti
 		return NamedSubscription{}, err
 	}
 	_, lastRune := utf8.DecodeLastRuneInString(name)
-	all, err := c.listSubscriptions(ctx, name[:len(name)-lastRune], name)
+	all, err := c.listSubscriptions(ctx, &quarryv1.ListSubscriptionsRequest{After: name[:len(name)-lastRune]}, name)
 	if err != nil {
 		return NamedSubscription{}, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
@@ -205,13 +204,12 @@ func (rc *RouteCache) Store(ctx context.Context, id uint64) (Store, error) {
 	if cached := (*rc.routes.stores.Load())[id]; cached != nil {
 		return *cached, nil
 	}
-	request := &quarryv1.ListStoresRequest{After: id - 1, Limit: 1}
-	page, err := unary(ctx, rc.client, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, request)
+	found, err := rc.client.findStore(ctx, id)
 	if err != nil {
 		return Store{}, err
 	}
-	if next := page.GetStores(); len(next) > 0 && next[0].GetId() == id {
-		return storeFromProto(next[0]), nil
+	if found != nil {
+		return storeFromProto(found), nil
 	}
 	return Store{}, refusal.NotFound.Because("store %d is not registered", id)
 }

@@ -15,7 +15,10 @@ func (seen Observation) Within(limits *security.Limits) Observation {
 		return seen
 	}
 	own := Observation{Replicas: seen.Replicas, Missing: seen.Missing, Closure: seen.Closure, ClockOffset: seen.ClockOffset, FeedsErr: seen.FeedsErr, Limits: limits}
-	own.Holds = Holds{Limit: seen.Holds.Limit, Overdue: slices.DeleteFunc(slices.Clone(seen.Holds.Overdue), func(s client.NamedSubscription) bool { return !limits.HoldsAll(s.Keys()) })}
+	ownAmong := func(all []client.NamedSubscription) []client.NamedSubscription {
+		return slices.DeleteFunc(slices.Clone(all), func(s client.NamedSubscription) bool { return !limits.HoldsAll(s.Keys()) })
+	}
+	own.Holds = Holds{Limit: seen.Holds.Limit, Overdue: ownAmong(seen.Holds.Overdue), Expired: ownAmong(seen.Holds.Expired)}
 	for _, feed := range seen.Feeds {
 		status, _ := security.Answer(limits, new(quarryv1.FeedStatusRequest), func(*quarryv1.FeedStatusRequest) (*quarryv1.FeedStatusResponse, error) {
 			return feed.Lag.GetStatus(), nil

@@ -18,4 +18,6 @@ func TestATenantIsToldOfJustThoseOverdueSubscriptionsThatHaveOnlyItsKeys(t *test
 	own := client.NamedSubscription{Name: "own", Range: keymap.Hull(both), Ranges: both}
 	seen := Observation{Holds: Holds{Overdue: []client.NamedSubscription{own, {Name: "wider", Range: own.Range}}}}
 	require.Equal(t, []client.NamedSubscription{own}, seen.Within(limits).Holds.Overdue)
+	seen.Holds.Expired = seen.Holds.Overdue
+	require.Equal(t, []client.NamedSubscription{own}, seen.Within(limits).Holds.Expired)
 }

@@ -98,7 +98,14 @@ func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
 func (m *Machine) Subscriptions(after string, limit int, nowMillis int64) (page []*quarryv1.Subscription, more bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.feeds.Subscriptions(after, limit, nowMillis)
+	return m.feeds.Subscriptions(after, limit, nowMillis, false)
+}
+
+// ExpiredSubscriptions is Subscriptions for those whose history is gone.
+func (m *Machine) ExpiredSubscriptions(after string, limit int, nowMillis int64) (page []*quarryv1.Subscription, more bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.Subscriptions(after, limit, nowMillis, true)
 }
 
 // SubscriptionRange returns the keys of a named subscription, which must not be changed, or nil if there is none.

@@ -1506,7 +1506,9 @@ type ListSubscriptionsRequest struct {
 	// List the names that sort after this one.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// 256 if 0 or more than that.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List only those whose history has expired. A replica of v0.8.0 lists all.
+	OnlyExpired   bool `protobuf:"varint,3,opt,name=only_expired,json=onlyExpired,proto3" json:"only_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1555,13 @@ func (x *ListSubscriptionsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListSubscriptionsRequest) GetOnlyExpired() bool {
+	if x != nil {
+		return x.OnlyExpired
+	}
+	return false
 }
 
 type ListSubscriptionsResponse struct {
@@ -2202,10 +2211,11 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\r_if_takeovers\"k\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x12\n" +
-	"\x04rank\x18< \x01(\x06R\x04rank\"F\n" +
+	"\x04rank\x18< \x01(\x06R\x04rank\"i\n" +
 	"\x18ListSubscriptionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"n\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
+	"\fonly_expired\x18\x03 \x01(\bR\vonlyExpired\"n\n" +
 	"\x19ListSubscriptionsResponse\x12=\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x17.quarry.v1.SubscriptionR\rsubscriptions\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"r\n" +

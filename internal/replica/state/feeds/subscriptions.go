@@ -139,13 +139,17 @@ func (t *Table) hasItsShare(caller string) bool {
 	return room <= 0
 }
 
+func (t *Table) hasExpired(s *quarryv1.Subscription) bool {
+	return s.GetHistoryExpired() || region.Timestamp(s.GetCheckpoint()) < t.passed()
+}
+
 // describe leaves out the token, with which any reader could pass for the subscriber.
 func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker uint64) *quarryv1.Subscription {
 	parts, workers := t.describeParts(s, forWorker)
 	checkpoint, bound := region.Timestamp(s.GetCheckpoint()), t.binding(s)
 	return &quarryv1.Subscription{
 		Name: s.GetName(), Id: s.GetId(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
-		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired() || checkpoint < t.passed(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
+		Owner: s.GetOwner(), HistoryExpired: t.hasExpired(s), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
 		Destination: bound.GetDestination(), HeldMillis: t.age(checkpoint), Ranges: s.GetRanges(), PreviousValues: s.GetPreviousValues(),
 		Format: bound.GetFormat(), Takeovers: s.GetTakeovers(), InUse: t.inUse(s), Bookmark: bound.GetBookmark(), ContentsEnd: s.GetContentsEnd(),
 	}
@@ -204,10 +208,13 @@ func (t *Table) timeLeft(s *quarryv1.Subscription) int64 {
 
 // Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given
 // one, and whether there are more. Their expiry is reckoned from nowMillis, as if the cluster went on serving.
-func (t *Table) Subscriptions(after string, limit int, nowMillis int64) (page []*quarryv1.Subscription, more bool) {
+func (t *Table) Subscriptions(after string, limit int, nowMillis int64, onlyExpired bool) (page []*quarryv1.Subscription, more bool) {
 	t.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
+		if name == after || onlyExpired && !t.hasExpired(s) {
+			return true
+		}
 		more = len(page) == limit
-		if !more && name != after {
+		if !more {
 			page = append(page, t.describe(s, nowMillis, 0))
 		}
 		return !more
