@@ -271,7 +271,7 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 		a.queue = a.queue[1:]
 		if m.handOver != nil && !a.pauses.holds(m.Region, m.Purpose, m.handOver) {
 			chosen, ordered[m.Region] = append(chosen, m.handOver), true
-			m.sender, m.handOver = m.handOver.Leader, nil
+			m.sender, m.handedOverAmong, m.handOver = m.handOver.Leader, m.handOver.Peers, nil
 		}
 		if ordered[m.Region] {
 			waiting = append(waiting, m)
@@ -350,5 +350,11 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 func (m *Move) isCurrent(o *client.Order) bool {
 	// Only a repair or a drain cannot wait for a peer to catch up.
 	healthy := len(o.Region.Lagging())+len(o.Other.Lagging()) == 0 || m.Purpose <= Drain && !slices.Contains(o.Region.Lagging(), m.Leader)
-	return healthy && o.Region.Epoch == m.epoch && (m.Purpose != Merge || o.Other.Epoch == m.otherEpoch && o.Region.Bytes+o.Other.Bytes < m.below)
+	// A store may raise the epoch as it hands over.
+	onlyHandedOver := o.Region.Epoch.Version == m.epoch.Version && m.handedOverAmong != nil && samePeers(o.Region.Peers, m.handedOverAmong)
+	return healthy && (o.Region.Epoch == m.epoch || onlyHandedOver) && (m.Purpose != Merge || o.Other.Epoch == m.otherEpoch && o.Region.Bytes+o.Other.Bytes < m.below)
+}
+
+func samePeers(a, b []uint64) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(peer uint64) bool { return !slices.Contains(b, peer) })
 }

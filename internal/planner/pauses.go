@@ -26,8 +26,7 @@ type declinedMove struct {
 }
 
 func (d *declinedMove) is(m *Move) bool {
-	return d.purpose == m.Purpose && d.leader == m.Leader && len(d.peers) == len(m.Peers) &&
-		!slices.ContainsFunc(m.Peers, func(peer uint64) bool { return !slices.Contains(d.peers, peer) })
+	return d.purpose == m.Purpose && d.leader == m.Leader && samePeers(d.peers, m.Peers)
 }
 
 func (p pauses) begin(m *Move) {

@@ -147,6 +147,8 @@ type Move struct {
 	joining []uint64
 	// handOver, if set, first takes the lead from a draining store, which then need not wait for the copy, nor make it.
 	handOver *Move
+	// handedOverAmong has the peers of a handOver that has been ordered.
+	handedOverAmong []uint64
 	// interim says that this is another move's handOver, and counts for nothing.
 	interim bool
 	// shed are the learners that are to go.

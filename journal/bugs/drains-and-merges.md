@@ -13,3 +13,4 @@
 
 **Changed tests.** Two counted on a drain's move being one order. In `TestADeclinedOrderIsGivenEverMoreRarely` the draining store now follows, and `TestApplySkipsChangedRegionsAndStopsAtAFailure` leaves out one handover.
 The first showed a fault of my first try: a declined handover was ordered again by every plan. It now pauses as any move does.
+`TestRebalanceEvensOutAndDrains` showed another: the simulator's stores raise the epoch with a new leader, so the copy was skipped as out of date. After a handover, the same keys and peers now suffice.
