@@ -62,6 +62,12 @@ func (r *run) clearLeadersCores() {
 		}
 	}
 	defer bind(s.all)
+	for _, p := range slices.Concat(r.crew.feeds, r.crew.loads) {
+		// Deliveries come in bursts, in which each thread that wakes would take a core from a store or a replica for milliseconds.
+		if !p.shares.HasRouters() && p.shares.Abusers.Of == 0 {
+			cores.AwaitTurns(r.keepers[p.name].Process.PID())
+		}
+	}
 	meter := othersMeter{cluster: cluster, used: map[*localcluster.Process]time.Duration{}}
 	load := r.result.Schedule.Load
 	for ; r.clock.Now() < load.To && r.ctx.Err() == nil; r.sleepUntil(r.ctx, min(r.clock.Now()+seatingPeriod, load.To)) {

@@ -39,3 +39,13 @@ func setSlice(thread int, slice time.Duration) {
 
 // GiveWay lets any thread go first that is queued for this core. If there is none, it costs one system call.
 func GiveWay() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
+// AwaitTurns has a process's threads, present and future, never interrupt another as they wake. They get no smaller share of the time.
+func AwaitTurns(pid int) {
+	for _, thread := range threads(pid) {
+		if attributes, err := unix.SchedGetAttr(thread, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+			attributes.Policy = unix.SCHED_BATCH
+			_ = unix.SchedSetAttr(thread, attributes, 0)
+		}
+	}
+}

@@ -7,3 +7,6 @@ func ShortenTurns() {}
 
 // GiveWay does nothing: the waits that it cures were found in Linux's scheduler.
 func GiveWay() {}
+
+// AwaitTurns does nothing either.
+func AwaitTurns(int) {}
