@@ -257,25 +257,16 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 		}
 	}
 	most = min(most, int(a.pace.Tokens()))
-	ordered := map[uint64]bool{}
-	for i := range pending {
-		if _, ours := a.ours[pending[i].ID]; ours {
-			ordered[pending[i].Region.ID] = true
-		}
-	}
+	ordered := a.orderedRegions(pending)
 	var waiting []*Move
 	// awaited has the purpose of the first move that waits for each store. Less urgent ones would otherwise keep a large region out.
 	awaited := map[uint64]Purpose{}
 	for len(a.queue) > 0 && len(chosen) < most && len(waiting) < lookAhead {
 		m := a.queue[0]
 		a.queue = a.queue[1:]
-		if m.handOver != nil && !a.pauses.holds(m.Region, m.Purpose, m.handOver) {
+		if a.mayHandOver(m) {
 			chosen, ordered[m.Region] = append(chosen, m.handOver), true
 			m.sender, m.handedOverAmong, m.handOver = m.handOver.Leader, m.handOver.Peers, nil
-		}
-		if ordered[m.Region] {
-			waiting = append(waiting, m)
-			continue
 		}
 		full := func(store uint64) bool {
 			lacks := busy[store] > 0 && busy[store]+m.Bytes > a.limits.StoreBytes
@@ -284,8 +275,7 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 			}
 			return lacks || cmp.Or(awaited[store], m.Purpose) < m.Purpose
 		}
-		fellSilent := func(store uint64) bool { return a.roster.isSilent(store) && !slices.Contains(m.silent, store) }
-		if slices.ContainsFunc(m.Peers, fellSilent) || len(m.joining) > 0 && (full(m.sender) || slices.ContainsFunc(m.joining, full)) {
+		if ordered[m.Region] || a.needsSilentStore(m) || len(m.joining) > 0 && (full(m.sender) || slices.ContainsFunc(m.joining, full)) {
 			waiting = append(waiting, m)
 			continue
 		}
@@ -307,6 +297,26 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 	a.queue = append(waiting, a.queue...)
 	a.pace.AllowN(time.Now(), len(chosen))
 	return chosen
+}
+
+// orderedRegions has those for which an order of this plan is pending.
+func (a *applier) orderedRegions(pending []client.Order) map[uint64]bool {
+	ordered := map[uint64]bool{}
+	for i := range pending {
+		if _, ours := a.ours[pending[i].ID]; ours {
+			ordered[pending[i].Region.ID] = true
+		}
+	}
+	return ordered
+}
+
+func (a *applier) mayHandOver(m *Move) bool {
+	return m.handOver != nil && !a.roster.isSilent(m.handOver.Leader) && !a.pauses.holds(m.Region, m.Purpose, m.handOver)
+}
+
+// needsSilentStore says whether one of a move's peers has fallen silent since the plan was made.
+func (a *applier) needsSilentStore(m *Move) bool {
+	return slices.ContainsFunc(m.Peers, func(store uint64) bool { return a.roster.isSilent(store) && !slices.Contains(m.silent, store) })
 }
 
 // order adds the orders for moves whose regions are still as the plan saw them.
