@@ -27,13 +27,24 @@ func (n *Node) followVoters() {
 	}
 }
 
-func (n *Node) newPing() ping {
+func (n *Node) newPing(to uint64) ping {
 	now := time.Now()
-	return ping{Clock: now.UTC(), Kept: n.clock.Kept(now.Sub(n.opened))}
+	elapsed := now.Sub(n.opened)
+	return ping{Clock: now.UTC(), Kept: n.clock.Kept(elapsed), Echo: n.clock.Echo(to, elapsed)}
 }
 
 func (n *Node) hear(from uint64, p ping) {
-	elapsed := time.Since(n.opened)
+	now := time.Now()
+	elapsed := now.Sub(n.opened)
 	n.clock.HearKept(from, p.Kept, elapsed)
-	n.clock.Hear(from, p.Clock.UnixMilli(), elapsed)
+	n.clock.Hear(from, p.Clock.UnixMilli(), elapsed, p.roundTrip(now))
+	n.clock.Heed(now.UnixMilli(), elapsed)
+}
+
+// roundTrip is 0 for a member of v0.8.0, whose readings are taken as they come.
+func (p ping) roundTrip(arrived time.Time) time.Duration {
+	if p.Echo == 0 {
+		return 0
+	}
+	return arrived.Sub(time.UnixMilli(p.Echo))
 }

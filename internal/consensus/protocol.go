@@ -82,8 +82,8 @@ type reply struct {
 type ping struct {
 	// Clock is the sender's.
 	Clock time.Time
-	// Kept is its quorumtime.Clock.Kept.
-	Kept int64 `json:",omitempty"`
+	// Kept and Echo are from its quorumtime.Clock.
+	Kept, Echo int64 `json:",omitempty"`
 }
 
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {

@@ -146,7 +146,7 @@ func (n *Node) ping(c *peerConn, dialler uint64) {
 	defer c.close()
 	// Silence is counted in pings, so that a replica which was frozen blames nobody.
 	var silence time.Duration
-	for silence <= core.GossipInterval+n.longestSilence() && c.say(opPing, n.newPing()) == nil {
+	for silence <= core.GossipInterval+n.longestSilence() && c.say(opPing, n.newPing(dialler)) == nil {
 		if silence += n.config.ElectionTimeout; c.arrivals.some.Swap(false) {
 			silence = 0
 		}

@@ -19,8 +19,20 @@ type stopwatch struct {
 	served time.Duration
 	looked time.Time
 	uptime int64
-	// doubts are this replica's of the time, when it last proposed a tick or followed another.
+	// doubts are those of the time that need no more telling. atTick are this replica's when it last applied another's tick, and before that.
 	doubts quorumtime.Doubts
+	atTick [2]quorumtime.Doubts
+}
+
+// follow is for each tick of another leader. A doubt is kept until the third, in case this replica comes to lead:
+// the first may have been on its way, and the other leader may have noticed later.
+func (w *stopwatch) follow(doubts quorumtime.Doubts) {
+	w.doubts, w.atTick = w.atTick[1], [2]quorumtime.Doubts{doubts, w.atTick[0]}
+}
+
+// told is for each tick of its own.
+func (w *stopwatch) told(doubts quorumtime.Doubts) {
+	w.doubts, w.atTick = doubts, [2]quorumtime.Doubts{doubts, doubts}
 }
 
 // tick returns the payload of one, which tells of the doubts that are new.
@@ -50,9 +62,12 @@ func (s *Server) countUptime(ctx context.Context) {
 			return
 		}
 		leader, _, leads := s.node.Leader()
-		watch.look(s.state.Uptime(), time.Now(), leader != 0)
+		applied := s.state.Uptime()
+		if applied != watch.uptime && !leads {
+			watch.follow(s.node.TimeDoubts())
+		}
+		watch.look(applied, time.Now(), leader != 0)
 		if !leads {
-			watch.doubts = s.node.TimeDoubts()
 			continue
 		}
 		if ids := s.state.IDsToShare(framedserver.LargeBytes, s.node.Stamp()); ids != nil {
@@ -65,7 +80,7 @@ func (s *Server) countUptime(ctx context.Context) {
 		// A tick that is lost only delays expiry.
 		doubts := s.node.TimeDoubts()
 		if _, err := s.writes.Write(ctx, state.Tick, watch.tick(doubts)); err == nil {
-			watch.doubts = doubts
+			watch.told(doubts)
 			watch.look(s.state.Uptime(), time.Now(), true)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/server/internal/consensus/quorumtime"
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
@@ -25,4 +26,19 @@ func TestNoTickFollowsTheLastByLessThanAPeriod(t *testing.T) {
 			watch.look(uptime+1, now, true)
 		}
 	}
+}
+
+func TestANewLeaderTellsOfAJumpUnlessTheLastHadTimeTo(t *testing.T) {
+	var watch stopwatch
+	jumped, silent := quorumtime.Doubts{Jumps: 1}, watch.tick(quorumtime.Doubts{})
+	for range 3 {
+		require.NotEqual(t, silent, watch.tick(jumped))
+		watch.follow(jumped)
+	}
+	require.Equal(t, silent, watch.tick(jumped))
+
+	jumped.Jumps++
+	watch.told(jumped)
+	watch.follow(jumped)
+	require.Equal(t, silent, watch.tick(jumped), "it has told of that itself")
 }

@@ -13,12 +13,8 @@
 | Doubt from the step back on | That step may as well have set fast clocks right, and the doubt would then have no end |
 | Refuse only the times since the leader saw the clocks set back | Built first. The same tester hid the step behind a rolling restart (GR7), and clocks can be slow from the start |
 
-**That brought GG1, which is open.** Readings that are over a second late set the time back, and their end passes for a jump, so every earlier time is refused. `go run ./test/known GG1` shows it.
-I had a jump that only returns to a time which the process has kept doubt just the time in between. A follower that was frozen, or that replays its log, then dates the step back too late, and a third model showed the skip again (GA1). So that was undone: a refusal is the lesser fault.
-Left to try: send each reading with its sender's monotonic time, so that lateness cannot pass for a step.
-
 **Cost.** A wrong jump ahead looks the same, as does a lone replica on a machine that slept, so earlier times are refused after those too. Three runs of freezes and kills with right clocks caused no refusal.
 
-**Left, as GR9.** The record takes up to a second, and is lost if the leader changes in it. Clocks that are slewed, or set right while every replica is stopped, cannot be told from time that has passed.
+It brought [GG1](GG1.md), and left [GR9](GR9.md).
 
 **Test.** `TestNoFeedStartsFromATimeAtWhichMostClocksWereSetBack`.

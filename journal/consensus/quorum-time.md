@@ -11,7 +11,7 @@ Each rule for that brought a new case in which timestamps went back ([TT1](../bu
 Pings already carry the sender's clock. A reading advances with the receiver's monotonic clock, and is dropped when its connection ends. Nothing is saved.
 
 A stamp is the last one, advanced by the monotonic clock. If a majority of the voters' clocks have passed that, it rises to the latest time that they have all reached.
-If a majority are more than a second short of it, it falls to the earliest time that none of those has passed. Followers take the last stamp from the entries that they apply, after a restart too.
+If a majority are more than a second short of it, it falls to the earliest time that none of those has passed. A reading counts as short only by what its [round trip](../bugs/GG1.md) cannot explain. Followers take the last stamp from the entries that they apply, after a restart too.
 A replayed stamp lacks the time since it was made. So pings also carry the time that each voter has kept, and a stamp rises to that unless a majority of the clocks is short of it ([OT1](../bugs/OT1.md)).
 The leader's own clock is used if it is at most a second past what a majority has reached.
 

@@ -74,3 +74,29 @@ func TestNoFeedStartsFromATimeAtWhichMostClocksWereSetBack(t *testing.T) {
 	harness.Fails(t, "clocks have jumped ahead", c.Aimed("subscription", "create", "late", "--after", then.Format(time.RFC3339Nano))...)
 	c.Quarry("subscription", "create", "advised", fmt.Sprint("--after=", uint64(resolved)))
 }
+
+// The leader stamps an entry after the jump, and as a rule dies before its next tick.
+func TestNoFeedStartsFromATimeAtWhichClocksWereSlowThoughTheLeaderDies(t *testing.T) {
+	t.Parallel()
+	c := startClockedCluster(t)
+	c.stepAll(-time.Minute)
+	require.Eventually(t, func() bool {
+		offset, err := c.Client.ClockOffset(t.Context())
+		return err == nil && offset < -30*time.Second
+	}, harness.Patience, 10*time.Millisecond)
+	c.timestampFrom(1)
+	// A store's silence counts only the time in which the replicas run, and so hear each other's clocks.
+	c.Registered(client.Store{ID: 1, Address: "store.invalid:7600"})
+	require.Eventually(t, func() bool {
+		stores, err := c.Client.Stores(t.Context())
+		return err == nil && stores[0].Silent >= 4*time.Second
+	}, harness.Patience, 10*time.Millisecond)
+	then := time.Now()
+	c.stepAll(time.Minute)
+	c.awaitTime(c.clocks[0])
+	c.Replicas[0].Kill()
+	require.Eventually(t, func() bool {
+		limits, _ := c.Client.RetentionLimits(t.Context())
+		return limits.BehindUntil.Time().After(then)
+	}, harness.Patience, 10*time.Millisecond)
+}

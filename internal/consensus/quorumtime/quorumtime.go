@@ -16,18 +16,22 @@ const Lateness = time.Second
 
 // Clock is one replica's. The zero value is ready, and its methods are safe for concurrent use.
 type Clock struct {
-	mu     sync.Mutex
-	self   uint64
-	voters []uint64
-	// readings, kept and last are origins.
-	readings, kept map[uint64]time.Time
-	last           time.Time
+	mu       sync.Mutex
+	self     uint64
+	voters   []uint64
+	readings map[uint64]reading
+	// kept, last and applied are origins. applied is what last would be by the entries alone.
+	kept          map[uint64]time.Time
+	last, applied time.Time
 	// followed is the stamp of the last entry.
 	followed int64
 	// agreed says that a majority of the clocks has borne last out since this process began, so that it lacks no time.
 	agreed bool
 	doubts Doubts
 }
+
+// reading has the earliest and the latest origin that another's clock can have.
+type reading struct{ earliest, latest time.Time }
 
 // Doubts tell of stamps that may have been behind the date by more than Lateness.
 type Doubts struct {
@@ -51,6 +55,13 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
 // at returns the last stamp, advanced by the monotonic clock and rounded down. Before the first it counts from 1970.
 func (c *Clock) at(elapsed time.Duration) int64 {
 	if c.last.IsZero() {
@@ -66,14 +77,23 @@ func (c *Clock) SetVoters(self uint64, voters []uint64) {
 	c.self, c.voters = self, voters
 }
 
-// Hear takes a reading of another member's clock. It counts until the next, or until Forget.
-func (c *Clock) Hear(member uint64, reading int64, elapsed time.Duration) {
+// Hear takes a reading of another member's clock, which took at most roundTrip to arrive. It counts until the next, or until Forget.
+func (c *Clock) Hear(member uint64, clock int64, elapsed, roundTrip time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.readings == nil {
-		c.readings = map[uint64]time.Time{}
+		c.readings = map[uint64]reading{}
 	}
-	c.readings[member] = origin(reading, elapsed)
+	earliest := origin(clock, elapsed)
+	c.readings[member] = reading{earliest, earliest.Add(max(roundTrip, 0))}
+}
+
+// Echo returns a member's last reading, advanced by the monotonic clock. Sent back, it trails that member's clock by
+// the round trip. It is 1 if there is no reading, so that the trip may have taken any time.
+func (c *Clock) Echo(member uint64, elapsed time.Duration) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.readings[member].earliest.Add(elapsed).UnixMilli(), 1)
 }
 
 // Kept returns the last stamp, advanced by the monotonic clock. A replica that has just
@@ -108,10 +128,19 @@ func (c *Clock) Forget(member uint64) {
 func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if last := origin(stamp, elapsed); last.After(c.last) || stamp < c.followed {
-		c.last = last
+	entry := origin(stamp, elapsed)
+	c.noteJump(entry, later(c.last, c.applied))
+	if stamp < c.followed {
+		c.agreed = c.agreed && !c.last.After(entry.Add(Lateness)) // The entry may be an old one.
+		c.last, c.applied = entry, entry
 	}
-	c.followed = stamp
+	c.last, c.applied, c.followed = later(c.last, entry), later(c.applied, entry), stamp
+}
+
+func (c *Clock) noteJump(to, from time.Time) {
+	if c.agreed && to.After(from.Add(Lateness)) {
+		c.doubts.Jumps++
+	}
 }
 
 // Doubts returns those since this process began.
@@ -121,42 +150,68 @@ func (c *Clock) Doubts() Doubts {
 	return c.doubts
 }
 
+// Heed is for each reading that is heard, so that a replica which comes to lead knows whether the clocks have just jumped.
+func (c *Clock) Heed(own int64, elapsed time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if most, known := c.majority(origin(own, elapsed)); known {
+		c.obey(most)
+	}
+}
+
 // Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
 // clock, unless a majority of the voters' clocks have passed it, or a majority have yet to reach it.
 func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	mine, known := origin(own, elapsed), make([]time.Time, 0, 8)
+	mine := origin(own, elapsed)
+	most, known := c.majority(mine)
+	if !known {
+		return c.at(elapsed)
+	}
+	c.obey(most)
+	// Where the clocks disagree, a voter that has run for longer knows better.
 	for _, id := range c.voters {
-		if reading, heard := c.readings[id]; id == c.self {
-			known = append(known, mine)
-		} else if heard {
-			known = append(known, reading)
+		if kept, heard := c.kept[id]; heard {
+			c.last = later(c.last, earlier(kept, most.unpassed))
 		}
 	}
-	if majority := len(c.voters)/2 + 1; len(known) >= majority {
-		slices.SortFunc(known, time.Time.Compare)
-		reached, unpassed := known[len(known)-majority], known[majority-1]
-		if c.last.After(unpassed.Add(Lateness)) {
-			c.last = unpassed
-		}
-		if c.agreed && reached.After(c.last.Add(Lateness)) {
-			c.doubts.Jumps++
-		}
-		c.last = later(c.last, reached)
-		c.agreed = c.agreed || unpassed.Sub(reached) <= Lateness
-		// Where the clocks disagree, a voter that has run for longer knows better.
-		for _, id := range c.voters {
-			if kept, heard := c.kept[id]; heard {
-				c.last = later(c.last, slices.MinFunc([]time.Time{kept, unpassed}, time.Time.Compare))
-			}
-		}
-		if !mine.After(reached.Add(Lateness)) {
-			c.last = later(c.last, mine)
-		}
-		if !c.agreed && unpassed.After(c.last.Add(Lateness)) {
-			c.doubts.Stamps++
-		}
+	if !mine.After(most.reached.Add(Lateness)) {
+		c.last = later(c.last, mine)
+	}
+	if !c.agreed && most.excused.After(c.last.Add(Lateness)) {
+		c.doubts.Stamps++
 	}
 	return c.at(elapsed)
+}
+
+// bounds are the latest origin that a majority of the clocks have reached, and the earliest that a majority have not passed.
+// excused is the latter, once each reading is as near to this replica's own clock as its lateness can explain.
+type bounds struct{ reached, unpassed, excused time.Time }
+
+func (c *Clock) majority(mine time.Time) (_ bounds, known bool) {
+	heard, excused := make([]time.Time, 0, 8), make([]time.Time, 0, 8)
+	for _, id := range c.voters {
+		if r, found := c.readings[id]; id == c.self {
+			heard, excused = append(heard, mine), append(excused, mine)
+		} else if found {
+			heard, excused = append(heard, r.earliest), append(excused, later(r.earliest, earlier(mine, r.latest)))
+		}
+	}
+	most := len(c.voters)/2 + 1
+	if len(heard) < most {
+		return bounds{}, false
+	}
+	slices.SortFunc(heard, time.Time.Compare)
+	slices.SortFunc(excused, time.Time.Compare)
+	return bounds{reached: heard[len(heard)-most], unpassed: heard[most-1], excused: excused[most-1]}, true
+}
+
+func (c *Clock) obey(most bounds) {
+	if c.last.After(most.excused.Add(Lateness)) {
+		c.last = most.excused
+	}
+	c.noteJump(most.reached, c.last)
+	c.last = later(c.last, most.reached)
+	c.agreed = c.agreed || most.excused.Sub(most.reached) <= Lateness
 }

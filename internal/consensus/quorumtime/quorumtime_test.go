@@ -31,6 +31,8 @@ type cluster struct {
 	leader   int
 	now      int64
 	stamp    int64
+	// late is added to each reading's delay.
+	late int64
 }
 
 func newCluster(seed uint64, size int, wrong int64) *cluster {
@@ -71,8 +73,12 @@ func (c *cluster) ping() {
 	for i, from := range c.machines {
 		for j, to := range c.machines {
 			if i != j && from.clock != nil && to.clock != nil {
-				to.clock.Hear(uint64(i), c.now+from.wrong-c.random.Int64N(maxDelay), c.elapsed(to))
-				to.clock.HearKept(uint64(i), from.clock.Kept(c.elapsed(from)), c.elapsed(to))
+				late := c.late + c.random.Int64N(maxDelay)
+				sent := c.elapsed(from) - time.Duration(late)*time.Millisecond
+				roundTrip := time.UnixMilli(c.now + to.wrong).Sub(time.UnixMilli(from.clock.Echo(uint64(j), sent)))
+				to.clock.Hear(uint64(i), c.now+from.wrong-late, c.elapsed(to), roundTrip)
+				to.clock.HearKept(uint64(i), from.clock.Kept(c.elapsed(from))-c.late, c.elapsed(to))
+				to.clock.Heed(c.now+to.wrong, c.elapsed(to))
 			}
 		}
 	}
@@ -175,6 +181,6 @@ func TestALearnersClockDoesNotCount(t *testing.T) {
 	var c Clock
 	c.SetVoters(1, []uint64{1, 2, 3})
 	c.Follow(epoch, 0)
-	c.Hear(4, epoch+year, 0)
+	c.Hear(4, epoch+year, 0, 0)
 	require.EqualValues(t, epoch+1000, c.Stamp(epoch+year, time.Second))
 }

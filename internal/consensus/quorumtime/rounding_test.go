@@ -17,7 +17,7 @@ func TestTimeGainsNothingByGoingRound(t *testing.T) {
 	for range 10_000 {
 		now += time.Duration(random.Int64N(int64(time.Second)))
 		leader.HearKept(2, follower.Kept(now+apart), now)
-		leader.Hear(2, date+60_000+now.Milliseconds(), now)
+		leader.Hear(2, date+60_000+now.Milliseconds(), now, 0)
 		now += time.Duration(random.Int64N(int64(time.Second)))
 		stamp := leader.Stamp(date+now.Milliseconds(), now)
 		follower.Follow(stamp, now+apart)
@@ -40,7 +40,7 @@ func TestAStampNeverLeadsRightClocks(t *testing.T) {
 			now += time.Duration(random.Int64N(int64(3 * time.Millisecond)))
 			wall, leader := date+now.Milliseconds(), random.IntN(len(clocks))
 			from := (leader + 1 + random.IntN(2)) % len(clocks)
-			clocks[leader].Hear(uint64(from), wall, now+apart[leader])
+			clocks[leader].Hear(uint64(from), wall, now+apart[leader], 0)
 			clocks[leader].HearKept(uint64(from), clocks[from].Kept(now+apart[from]), now+apart[leader])
 			stamp := clocks[leader].Stamp(wall, now+apart[leader])
 			require.Equal(t, wall, stamp, "seed %d", seed)

@@ -21,10 +21,10 @@ func besideAFastFollower(t *testing.T, thirdLives bool) {
 	leader.SetVoters(1, []uint64{1, 2, 3})
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
 		date, fast := epoch+now.Milliseconds(), now*108/100
-		leader.Hear(2, epoch+fast.Milliseconds(), now)
+		leader.Hear(2, epoch+fast.Milliseconds(), now, 0)
 		leader.HearKept(2, follower.Kept(fast), now)
 		if thirdLives {
-			leader.Hear(3, date, now)
+			leader.Hear(3, date, now, 0)
 		}
 		stamp := leader.Stamp(date, now)
 		follower.Follow(stamp, fast)
