@@ -187,8 +187,23 @@ func TestAFoundersCopyIsGivenUpOnlyIfTheKitNeverKnewItsRegion(t *testing.T) {
 		d.copies = map[uint64]copyRecord{}
 		require.NoError(t, d.change(func(copies map[uint64]copyRecord) bool { copies[7] = d.copy; return true }))
 		require.NoError(t, os.RemoveAll(d.folderOf(d.copy)))
-		require.NoError(t, os.WriteFile(filepath.Join(d.dir, storekit.FolderRecord), fmt.Appendf(nil, `{"Store":1,"RegionID":%d}`, known), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(d.dir, storekit.FolderRecord), fmt.Appendf(nil, `{"Store":1,"RegionID":%d,"Mark":{"Saves":7}}`, known), 0o600))
 		require.Equal(t, opens, d.loadCopies() == nil)
+	}
+}
+
+// These are the marks of a store of v0.8.0 that could not make its first log, and of one after its first write.
+func TestAFoundersLogIsMadeAnewOnlyIfTheStoreHasSavedTooLittleForAWrite(t *testing.T) {
+	for saves, opens := range map[uint64]bool{3: true, 12: false} {
+		d := newFolder(t, nil)
+		d.copy.Region.Peers, d.copy.Founded = []uint64{1}, true
+		d.copies = map[uint64]copyRecord{}
+		require.NoError(t, d.change(func(copies map[uint64]copyRecord) bool { copies[1] = d.copy; return true }))
+		require.NoError(t, os.Truncate(d.find("log")[0], 8<<10))
+		record := fmt.Appendf(nil, `{"Store":1,"RegionID":1,"Mark":{"Saves":%d}}`, saves)
+		require.NoError(t, os.WriteFile(filepath.Join(d.dir, storekit.FolderRecord), record, 0o600))
+		require.Equal(t, opens, d.loadCopies() == nil)
+		require.Equal(t, opens, len(d.unmade) == 1)
 	}
 }
 

@@ -63,6 +63,8 @@ type store struct {
 
 	// broken are the copies that an earlier release saved without a log, and then crashed. Open drops them, and they are given or granted again.
 	broken []uint64
+	// unmade are such copies that the kit knows of, and that can have had no write. Open makes their logs.
+	unmade []copyRecord
 
 	// saving is held from a change of the copies until that is on disk, and mu only while they are looked at.
 	saving, mu sync.Mutex
@@ -120,6 +122,10 @@ func (s *store) begin() error {
 	return err
 }
 
+// savesOfAFirstWrite is how often a founder has the kit save before that: for its first entry, two terms, the two halves of
+// its vote, its first entry as leader, and the write.
+const savesOfAFirstWrite = 7
+
 // loadCopies fails unless the folder has every file of theirs, but for a copy that has promised nothing, and whose log the kit's record never knew.
 func (s *store) loadCopies() error {
 	folders, _ := os.ReadDir(filepath.Join(s.dir, copiesFolder))
@@ -138,14 +144,16 @@ func (s *store) loadCopies() error {
 	// The kit serves a region only once its record has that ID.
 	var known storekit.Folder
 	if record, _ := s.Record(storekit.FolderRecord); json.Unmarshal(record, &known) != nil {
-		known.RegionID = math.MaxUint64
+		known.RegionID, known.Mark.Saves = math.MaxUint64, math.MaxUint64
 	}
 	for _, c := range s.copies {
 		err := s.checkFiles(c)
-		unbegun := s.counterOf(c).count.Load() == 0 && (slices.Contains(c.Region.Learners(), s.ID) || c.Founded && c.Region.ID > known.RegionID)
-		if errors.Is(err, errIncomplete) && unbegun {
+		switch uncounted := errors.Is(err, errIncomplete) && s.counterOf(c).count.Load() == 0; {
+		case uncounted && (slices.Contains(c.Region.Learners(), s.ID) || c.Founded && c.Region.ID > known.RegionID):
 			s.broken = append(s.broken, c.Region.ID)
-		} else if err != nil {
+		case uncounted && c.Founded && known.Mark.Saves < savesOfAFirstWrite:
+			s.unmade = append(s.unmade, c)
+		case err != nil:
 			return err
 		}
 	}
@@ -202,6 +210,11 @@ func (s *store) find(id uint64) (*group, copyRecord) {
 func (s *store) Open(restored bool) error {
 	for _, id := range s.broken {
 		if err := s.Drop(id, storekit.Copy{}); err != nil {
+			return err
+		}
+	}
+	for _, c := range s.unmade {
+		if err := errors.Join(os.RemoveAll(s.folderOf(c)), s.createFiles(c)); err != nil {
 			return err
 		}
 	}
