@@ -64,12 +64,15 @@ type applier struct {
 	pauses pauses
 	// refused has, by region, the last few stores that it was not copied to for that reason, if this plan has added one.
 	refused map[uint64][]uint64
+	// outlasting is as ours, for earlier plans.
+	outlasting map[uint64]Move
 	Outcome
 }
 
 func newApplier(c *client.Client, plan *Plan, limits Limits, pace *rate.Limiter) *applier {
 	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]*Move{}, filled: map[uint64]time.Time{}, pauses: pauses{}}
-	a.refused = map[uint64][]uint64{}
+	a.refused, a.outlasting = map[uint64][]uint64{}, map[uint64]Move{}
+	maps.Copy(a.outlasting, plan.outlasting)
 	if plan.layout != nil {
 		maps.Copy(a.pauses, plan.layout.pauses)
 	}
@@ -199,12 +202,43 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 	}
 	// The cluster keeps only so many that have ended.
 	maps.DeleteFunc(a.ours, func(id uint64, m *Move) bool {
-		_, found := slices.BinarySearchFunc(pending, id, func(o client.Order, id uint64) int { return cmp.Compare(o.ID, id) })
+		found := isAmong(pending, id)
 		if !found && !m.interim {
 			a.Skipped++
 		}
 		return !found
 	})
+	return nil
+}
+
+func isAmong(pending []client.Order, id uint64) bool {
+	_, found := slices.BinarySearchFunc(pending, id, func(o client.Order, id uint64) int { return cmp.Compare(o.ID, id) })
+	return found
+}
+
+// settle comes before the next plan. A store may read a long history before it declines, so an order can outlast several.
+func (a *applier) settle(ctx context.Context, pending []client.Order) error {
+	for id, m := range a.ours {
+		a.outlasting[id] = *m
+	}
+	clear(a.ours)
+	if len(a.outlasting) == 0 {
+		return nil
+	}
+	ended, err := a.client.EndedOrders(ctx, 0)
+	if err != nil {
+		return err
+	}
+	for _, o := range ended {
+		if m, found := a.outlasting[o.ID]; found && o.Outcome == client.OrderDeclined && !isAmong(pending, o.ID) {
+			a.pauses.begin(&m)
+			a.noteRefused(&o)
+		}
+	}
+	maps.DeleteFunc(a.outlasting, func(id uint64, _ Move) bool { return !isAmong(pending, id) })
+	for _, m := range a.outlasting {
+		a.refused[m.Region] = a.plan.layout.refused[m.Region]
+	}
 	return nil
 }
 

@@ -206,6 +206,8 @@ type Plan struct {
 	laggards map[laggard]lag
 	// gapsChanged is when a plan last found another number of gaps than the one before it.
 	gapsChanged time.Time
+	// outlasting has the move of each order of an earlier plan that is still pending.
+	outlasting map[uint64]Move
 }
 
 // Make reads the cluster and returns a plan. It moves nothing.
@@ -216,6 +218,9 @@ func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error)
 // makeAfter is Make with what followed the plan before, or nil.
 func makeAfter(ctx context.Context, c *client.Client, options Options, last *applier) (*Plan, error) {
 	l, inForce, err := readWithDefault(ctx, c, &options)
+	if err == nil && last != nil {
+		err = last.settle(ctx, l.orders)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -234,8 +239,9 @@ func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan
 	var changed time.Time
 	var laggards map[laggard]lag
 	var failed map[uint64][]uint64
+	var outlasting map[uint64]Move
 	if last != nil {
-		laggards, failed = last.plan.laggards, last.plan.layout.failed
+		laggards, failed, outlasting = last.plan.laggards, last.plan.layout.failed, last.outlasting
 		l.refused = last.refused
 		l.heat.inherit(last)
 		if changed = last.plan.gapsChanged; l.gaps != last.plan.layout.gaps {
@@ -254,7 +260,7 @@ func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan
 	maps.Copy(since, l.noteLearners(laggards, failed, now, options.LostAfter))
 	plan, err := l.plan(options)
 	if err == nil {
-		plan.gapsChanged, plan.laggards = changed, since
+		plan.gapsChanged, plan.laggards, plan.outlasting = changed, since, outlasting
 	}
 	return plan, err
 }
@@ -313,10 +319,16 @@ func (p *Plan) summary(number uint64) *client.MoveSummary {
 func (p *Plan) declinedDrains() client.RegionCount {
 	const plans = 3
 	count := client.RegionCount{Why: HoldsUpDrain + "stores keep declining its move: \"quarry order list --ended\" says why"}
-	for i := range p.Moves {
-		if m := &p.Moves[i]; m.Purpose == Drain && len(p.layout.refused[m.Region]) >= plans {
+	note := func(m *Move) {
+		if m.Purpose == Drain && len(p.layout.refused[m.Region]) >= plans {
 			count.Regions, count.Example = count.Regions+1, m.Region
 		}
+	}
+	for i := range p.Moves {
+		note(&p.Moves[i])
+	}
+	for _, m := range p.outlasting {
+		note(&m)
 	}
 	return count
 }

@@ -25,6 +25,8 @@ func key(n int) []byte {
 
 // live is a replica, and stores that take its orders. They decline those for the first region.
 type live struct {
+	// reading holds up the first region's orders, which are declined.
+	reading sync.Mutex
 	Cluster
 	client *client.Client
 	// regions are as they were at the start.
@@ -81,6 +83,8 @@ func (l *live) obey(_ context.Context, o client.Order) error {
 	r, step := o.Region, o.Step()
 	switch {
 	case r.ID == 1:
+		l.reading.Lock()
+		defer l.reading.Unlock()
 		return errors.New("disk on fire")
 	case step.Kind == client.TransferLeader:
 		r.Leader, r.Term = step.Store, r.Term+1

@@ -10,6 +10,11 @@
 
 **Cost.** Status is also unhealthy for a moment if the first three stores are refused and a later one takes the region.
 
-**Not covered.** The drain is still accepted: the map does not have the size of a history. The count starts again after a plan that saw no decline for the region, as when the order outlasts the plan.
+**Not covered.** The drain is still accepted: the map does not have the size of a history.
+
+## A decline that came after its plan
+
+A plan lasts 2 s, and a store reads the whole history before it declines. So in just the case that matters, no plan saw the decline: the move was given again at once, to the same store, and status said nothing.
+A planner now keeps the orders that outlast their plan, and notes their ends before the next. That costs one more call for each plan that has such orders. `TestADeclineCountsThoughItsOrderOutlastsThePlan` shows it.
 
 **Test.** `TestTheSummaryNamesADrainThatStoresKeepDeclining`. The drain that is still accepted has a case in test/known/placement.
