@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/planner"
 )
@@ -214,9 +215,28 @@ func (cmd *orderAddPeerCmd) Run(ctx context.Context, env *Env) error {
 			err = fmt.Errorf("the stores keep one copy of each region, so store %d would get none of its data: to move it there, run `quarry order move %d %d %d`",
 				cmd.Store, o.Region.ID, o.Region.Leader, cmd.Store)
 		}
+		if err == nil && !slices.Contains(o.Region.Peers, cmd.Store) {
+			err = checkPeerWouldStay(ctx, c, &o.Region)
+		}
 		o.Steps = []client.Step{{Kind: client.AddPeer, Store: cmd.Store}}
 		return err
 	})
+}
+
+// checkPeerWouldStay refuses one more peer than a running planner's rule allows, unless it can stand in for one that lags.
+func checkPeerWouldStay(ctx context.Context, c *client.Client, r *region.Region) error {
+	planners, plannersErr := c.Planners(ctx)
+	saved, err := c.Placement(ctx)
+	if err = cmp.Or(plannersErr, err); err != nil || !planners.Active() || len(r.Lagging()) > 0 {
+		return err
+	}
+	rules := placement.NewIndex(saved.Rules)
+	first, end := rules.Find(r.Range)
+	if wanted := rules[first].Peers; end == first+1 && wanted != 0 && len(r.Peers) >= wanted {
+		return fmt.Errorf("a rule gives region %d only %d peers, so the planner would drop one again: "+
+			"give its keys more with `quarry rule set`, or replace a peer with `quarry order move`", r.ID, wanted)
+	}
+	return nil
 }
 
 func (cmd *orderRemovePeerCmd) Run(ctx context.Context, env *Env) error {

@@ -6,6 +6,6 @@
 
 **Cause.** Cancelling undoes no step, and without a rule or `--peers` the planner has no count to restore.
 
-**Fix.** A planner [saves the number of peers](../placement/unattended-planner.md#the-number-of-peers) where the map makes it evident. Elsewhere the extra copy still stays, and the plan names the flag.
+**Fix.** A planner [saves the number of peers](../placement/unattended-planner.md#the-number-of-peers) where the map makes it evident. Elsewhere the extra copy still stays, and the plan names the flag: `go run ./test/known KC33`. To drop it there would make [KN7](KN7.md) worse.
 
 **Test.** `TestAPlannerWithNoRuleMergesEmptyRegionsAndDropsTheCopyOfAnUnfinishedMove`.

@@ -38,3 +38,5 @@ Keeping the sum of the replaced sizes in the map was rejected on paper: a report
 Once an order has ended the replicas deduct only the size in the map, until the store has reported.
 
 **Also left (TV5).** A store counts as giving no sizes if all that it leads in the planned range show 0, as after an unmeasured merge into an empty region's ID. A model acting as a tester then had a drain order 1,200 MiB to a store with 1,000 left.
+
+A store that calls `CheckRoom` now [declines such an order](../placement/unattended-planner.md#room-for-a-copy). One that does not can still be overfilled, since only the giver knows what it will send: `go run ./test/known PR1`.

@@ -19,16 +19,18 @@ import (
 const roomMiB = 30
 
 // withHistories has regions of 1 MiB on store 1, each with some MiB of history. Store 2 has roomMiB.
-// The copies that pass CheckRoom are counted in MiB, and none arrives.
-func withHistories(t *testing.T, regions, historyMiB int) (k *cluster, admittedMiB *atomic.Int64) {
+// The copies that begin are counted in MiB, and none arrives.
+func withHistories(t *testing.T, regions, historyMiB int, reserves bool) (k *cluster, admittedMiB *atomic.Int64) {
 	k, admittedMiB = newCluster(t, 1), new(atomic.Int64)
 	c := k.connect()
 	var admitted sync.Map
 	obey := func(ctx context.Context, o client.Order) error {
-		if err := c.CheckRoom(ctx, &o, func(yield func(region.Change) error) error {
-			return yield(region.Change{Value: make([]byte, historyMiB<<20)})
-		}); err != nil {
-			return err
+		if reserves {
+			if err := c.CheckRoom(ctx, &o, func(yield func(region.Change) error) error {
+				return yield(region.Change{Value: make([]byte, historyMiB<<20)})
+			}); err != nil {
+				return err
+			}
 		}
 		if _, again := admitted.LoadOrStore(o.Region.ID, true); !again {
 			admittedMiB.Add(int64(historyMiB))

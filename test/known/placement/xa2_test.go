@@ -8,7 +8,7 @@ func TestXA2_ADrainIsRefusedIfAHistoryFitsNowhere(t *testing.T) { drainAHistory(
 func TestXA2_Control(t *testing.T)                              { drainAHistory(t, 10) }
 
 func drainAHistory(t *testing.T, historyMiB int) {
-	k, admittedMiB := withHistories(t, 1, historyMiB)
+	k, admittedMiB := withHistories(t, 1, historyMiB, true)
 	_, refusal := k.run("store", "drain", "1")
 	t.Log(k.run("rebalance", "--apply", "--drain", "1"))
 	if accepted, fits := refusal == nil, admittedMiB.Load() > 0; accepted != fits {
