@@ -11,7 +11,7 @@
 **Fix.** Every replica compares them at each ping, and at each entry. A follower keeps a doubt until it has applied three more ticks, and tells of it if it leads by then.
 Keeping it for good would be simpler, but a follower whose machine had slept would have every earlier time refused when it came to lead, days later.
 
-**Cost.** It still does if it leads within 3 s of waking.
+**Cost.** It still does if it leads within 3 s of waking. So may a restart in which fast clocks are set right, since the log's last entries then look like a jump.
 
 **Tests.** `TestAFollowerNoticesThatSlowClocksWereSetRight`, `TestANewLeaderTellsOfAJumpUnlessTheLastHadTimeTo` and, on real processes, `TestNoFeedStartsFromATimeAtWhichClocksWereSlowThoughTheLeaderDies`.
 

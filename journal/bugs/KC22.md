@@ -12,6 +12,9 @@ Built, it passed the case in 3 s, and 15 rounds in which one store stays dead am
 A follower that is behind then refuses that entry until the log is cut past it, and a majority may need that follower. So it trades a merge that waits for a region that stops, and does not ship.
 The way that remains is to carry the right region's log in the entry, or a snapshot of it once that is cut.
 
+Dropping the dead peer from both regions first does work: they then merged in 0.3 to 0.4 s, in three runs, and the store got its copy back once it had returned. While it is dead the region is no less safe, and it would need a snapshot under any fix.
+A store may not do that unordered, and a planner does it already once it takes the store for lost.
+
 **Case.** `TestKC22_AMergeEndsWhileAPeerIsDown`, in test/known/stores.
 
 No promise covers a merge while a peer is down, or an example's memory. The regions go on serving, so both are missing features.

@@ -57,3 +57,6 @@ Stopping a replica only once its file has lagged for some seconds would bound th
 
 **A second reader broke part of that argument,** on paper. The syncs can overlap if the second disk holds the latest entries themselves, and not only a position: in both histories the replica then takes W from there. That would cost the slower sync and not the sum, and keeps the cost of a second disk that fails.
 It also proposed that a replica whose member file cannot be written note that in its folder, so that a vouch for a copy from that time can be refused. Neither has been tried.
+
+A third model worked the note through, and did not build it. A copy from between the file's last write and its first failure has no note, and still passes after any length of failure. The known cases take their copies just then. So it narrows the time in which a copy must be made, and ends neither bug.
+Its price is that an ordinary fault, full system disks and then a power cut, would have sound replicas wait for an operator. The argument above stands.

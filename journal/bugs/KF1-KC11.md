@@ -64,3 +64,5 @@ But a third of 5.7 million regions were then taken over on full cores, the listi
 **Tests.** `TestTicksCountOnlyWhileTheMapIsHeard`, in `internal/feed/capture`. `TestAnHeirsWritesAreDeliveredOnceAServerThatLackedTheMapHearsIt` and `TestAnyInterleavingWhileTheMapComesAndGoes`, in `internal/feed/feedsim`.
 
 **Still open** are the first stretch, for which no fix is possible, and those 10 s.
+
+Another model looked for a way through the timestamps, since both stores take theirs from the replicas. Those could refuse the deposed store only once the heir has named its keys to them, before its first commit. That is the obligation that was rejected above, so the argument stands.
