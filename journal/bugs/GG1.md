@@ -17,6 +17,6 @@ A replica that starts amid such readings has no time to keep, so its stamps do t
 | Have each follower say how far its clock is behind the time that it keeps | It needs no new field. But a follower whose clocks have run fast, and that comes to lead, sees just what lateness shows |
 | Excuse lateness when the time is raised too | A leader that has been frozen for a minute could then raise it by a minute on its own word |
 
-**Cost.** One more field in a ping. A stamp took 160 to 167 ns on a shared machine, and 143 to 247 before. A leader whose wall and monotonic clocks both run fast can be ahead by a second and one message's delay, where it was a second. Readings from v0.8.0 are taken as before.
+**Cost.** One more field in a ping. A stamp took 160 to 167 ns on a shared machine, and 143 to 247 before. While round trips take over half a second, a leader whose wall and monotonic clocks both run fast can be ahead by a second and one message's delay, where it was a second. Readings from v0.8.0 are taken as before.
 
 **Tests.** `TestLateReadingsNeitherSetTheTimeBackNorPassForAJump`, `TestALeaderThatStartsAmidLateReadingsDoubtsOnlyItsStampsFromThen` and `TestClocksThatAreSetBackAreFollowedHoweverLateTheirReadings`. The random test of wrong clocks now has round trips too.

@@ -84,8 +84,11 @@ func (c *Clock) Hear(member uint64, clock int64, elapsed, roundTrip time.Duratio
 	if c.readings == nil {
 		c.readings = map[uint64]reading{}
 	}
+	if roundTrip < Lateness/2 {
+		roundTrip = 0 // Lateness allows for it.
+	}
 	earliest := origin(clock, elapsed)
-	c.readings[member] = reading{earliest, earliest.Add(max(roundTrip, 0))}
+	c.readings[member] = reading{earliest, earliest.Add(roundTrip)}
 }
 
 // Echo returns a member's last reading, advanced by the monotonic clock. Sent back, it trails that member's clock by
