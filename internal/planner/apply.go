@@ -230,8 +230,12 @@ func (a *applier) settle(ctx context.Context, pending []client.Order) error {
 		return err
 	}
 	for _, o := range ended {
-		if m, found := a.outlasting[o.ID]; found && o.Outcome == client.OrderDeclined && !isAmong(pending, o.ID) {
-			a.pauses.begin(&m)
+		m, found := a.outlasting[o.ID]
+		if !found || o.Outcome != client.OrderDeclined || isAmong(pending, o.ID) {
+			continue
+		}
+		a.pauses.begin(&m)
+		if !m.interim {
 			a.noteRefused(&o)
 		}
 	}
