@@ -41,10 +41,5 @@ func restoreTree(position uint64, snapshot regiontree.Source) (*regiontree.Tree,
 		}
 		return err
 	})
-	if steps.Wait() == nil {
-		for part := range uint32(regiontree.IDParts) {
-			steps.Go(func() error { return r.FileIDs(part) })
-		}
-	}
 	return r.Finish(steps.Wait())
 }

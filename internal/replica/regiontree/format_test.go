@@ -24,6 +24,10 @@ func restore(position uint64, source Source) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
+	return restoreWith(r)
+}
+
+func restoreWith(r *Restorer) (_ *Tree, err error) {
 	for batch, more := new(SpanBatch), true; more && err == nil; {
 		more, err = r.Read(batch)
 		for _, step := range r.Steps() {
@@ -31,9 +35,6 @@ func restore(position uint64, source Source) (*Tree, error) {
 				err = step(batch)
 			}
 		}
-	}
-	for part := uint32(0); part < IDParts && err == nil; part++ {
-		err = r.FileIDs(part)
 	}
 	return r.Finish(err)
 }

@@ -106,6 +106,17 @@ func (t *idTable) find(id uint64) uint32 {
 	}
 }
 
+// mayHave reports whether an ID with the same hash is filed.
+func (t *idTable) mayHave(id uint64) bool {
+	hash := t.hash(id)
+	for at := t.home(hash); ; at = following(at) {
+		b := t.buckets.At(at)
+		if found := slices.ContainsFunc(b[:], func(c cell) bool { return c.hash == hash }); found || !b.isFull() {
+			return found
+		}
+	}
+}
+
 // find is the table's, and copies the record that it finds.
 func (s *State) find(id uint64, into *record) uint32 {
 	var b bucket

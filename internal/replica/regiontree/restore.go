@@ -1,24 +1,19 @@
 package regiontree
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-// IDParts is how many parts a Restorer files the IDs in. Each reads every record, so more would gain little.
-const IDParts = 4
-
 // Restorer builds the tree that a Snapshotter encoded, in steps that can share the work among cores. It reads nothing past the snapshot's end.
 //
-// The caller passes each batch from Read through the Steps; then calls FileIDs for each part; and then Finish, even after an error.
-// Read and the steps may run beside each other, if each takes the batches in order. So may the calls of FileIDs.
+// The caller passes each batch from Read through the Steps, and then calls Finish, even after an error.
+// Read and the steps may run beside each other, if each takes the batches in order.
 type Restorer struct {
 	tree *Tree
 	// keys is for Read, which has read so many spans, and states for decode.
@@ -28,8 +23,8 @@ type Restorer struct {
 	// stretches has the slots that are kept for each store's regions, by the last bits of its ID, and slots is above them all.
 	stretches [1 << 13]stretch
 	slots     uint32
-	// unfiled has the cells that found no room in their segments.
-	unfiled [IDParts][]cell
+	// unfiled has the slots of regions whose IDs have the hash of an earlier one. Only their records can tell them apart.
+	unfiled []uint32
 }
 
 // A store's regions lie together, in stretches of up to longestStretch slots. If it reports them in the order of their keys, most heartbeats
@@ -52,16 +47,18 @@ func NewRestorer(position uint64, source Source) (*Restorer, error) {
 
 // Finish returns the tree, unless it is given the error of a step.
 func (r *Restorer) Finish(err error) (*Tree, error) {
-	ids := &r.tree.ids
-	for _, c := range slices.Concat(r.unfiled[:]...) {
-		for err = cmp.Or(err, ids.checkNew(c)); err == nil && !ids.put(c); {
-			ids.split()
-		}
-	}
 	if err != nil {
 		return nil, r.fail(err)
 	}
-	return r.tree, nil
+	t := r.tree
+	for _, slot := range r.unfiled {
+		id := t.records.At(slot).id
+		if t.ids.find(id) != 0 {
+			return nil, r.fail(fmt.Errorf("region %d appears twice", id))
+		}
+		t.ids.add(id, slot)
+	}
+	return t, nil
 }
 
 func (r *Restorer) fail(err error) error {
@@ -135,7 +132,7 @@ func (r *Restorer) Read(b *SpanBatch) (more bool, _ error) {
 
 // Steps each take about as long as Read.
 func (r *Restorer) Steps() []func(*SpanBatch) error {
-	return []func(*SpanBatch) error{r.decode, r.addKeys, r.addRecords}
+	return []func(*SpanBatch) error{r.decode, r.addKeys, r.addRecords, r.fileIDs}
 }
 
 func cutFirst[T any](list *[]T, count int) (first []T) {
@@ -204,7 +201,7 @@ func (r *Restorer) addRecords(b *SpanBatch) error {
 		if t.rules == Rules1 {
 			t.trust(s.version)
 		}
-		t.highestID, t.ids.sum = max(t.highestID, s.id), t.ids.sum+s.id
+		t.highestID = max(t.highestID, s.id)
 		*t.records.Edit(slot) = s.record
 	}
 	if !b.last {
@@ -215,8 +212,6 @@ func (r *Restorer) addRecords(b *SpanBatch) error {
 			t.records.Release(slot)
 		}
 	}
-	t.ids.count = t.total.Regions
-	t.ids.reserve(t.ids.count)
 	return nil
 }
 
@@ -253,35 +248,25 @@ func (d *tombstoneQueue) restore(from *decoder, count uint64) error {
 	return nil
 }
 
-// FileIDs enters regions in the ID table. Each part has its own segments of that.
-func (r *Restorer) FileIDs(part uint32) error {
+// fileIDs reads no record, since addRecords is at work on those.
+func (r *Restorer) fileIDs(b *SpanBatch) error {
 	t := &r.tree.ids
-	var cells [slab.WarmGroup]cell
 	var homes [slab.WarmGroup]uint32
-	for slot := uint32(0); slot < t.records.Len(); {
-		count := uint64(0)
-		for ; slot < t.records.Len() && count < slab.WarmGroup; slot++ {
-			id := t.records.At(slot).id
-			hash := t.hash(id)
-			cells[count], homes[count] = cell{hash, slot}, t.home(hash)
-			count += bit(id != 0) & bit(homes[count]/segmentBuckets%IDParts == part)
+	for first := 0; first < len(b.spans); first += len(homes) {
+		group := b.spans[first:min(first+len(homes), len(b.spans))]
+		for i := range group {
+			homes[i] = t.homeOf(group[i].id)
 		}
-		t.buckets.Warm(homes[:count])
-		for _, c := range cells[:count] {
-			if err := t.checkNew(c); err != nil {
-				return err
-			}
-			if !t.put(c) {
-				r.unfiled[part] = append(r.unfiled[part], c)
+		t.buckets.Warm(homes[:len(group)])
+		for i := range group {
+			switch id, slot := group[i].id, b.slots[first+i]; {
+			case id == 0:
+			case t.mayHave(id):
+				r.unfiled = append(r.unfiled, slot)
+			default:
+				t.add(id, slot)
 			}
 		}
-	}
-	return nil
-}
-
-func (t *idTable) checkNew(c cell) error {
-	if id := t.records.At(c.slot).id; t.find(id) != 0 {
-		return fmt.Errorf("region %d appears twice", id)
 	}
 	return nil
 }
