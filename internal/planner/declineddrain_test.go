@@ -28,10 +28,11 @@ func TestTheSummaryNamesADrainThatStoresKeepDeclining(t *testing.T) {
 	}
 }
 
+// The draining store does not lead, so no handover comes before its move.
 func TestADeclineCountsThoughItsOrderOutlastsThePlan(t *testing.T) {
 	t.Parallel()
 	l, options := lopsided(t), usual
-	options.Limits, options.Range, options.Drain = Limits{StoreBytes: 1 << 30, PerSecond: 1e6}, region.Range{End: key(1)}, l.regions[0].Peers[:1]
+	options.Limits, options.Range, options.Drain = Limits{StoreBytes: 1 << 30, PerSecond: 1e6}, region.Range{End: key(1)}, l.regions[0].Peers[1:]
 	var last *applier
 	followForARound := func() (named bool) {
 		plan, err := makeAfter(t.Context(), l.client, options, last)
