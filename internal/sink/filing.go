@@ -57,7 +57,9 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) (word
 	if err != nil {
 		return 0, err
 	}
-	if found.noted == s.firstNoted[s.part] && !s.listed.WithContents {
+	// The sink that this one has replaced may have gone on meanwhile.
+	first := s.firstNoted[s.part]
+	if same := found.noted == first || found.noted > first && !found.copied; same && !s.listed.WithContents {
 		word = s.After
 	}
 	reach, err := found.reach(word, max(checkpoint, s.held.Through))

@@ -89,9 +89,11 @@ func (f *folder) readNote() (found sighting, seal string, _ error) {
 	return found, seal, nil
 }
 
+// holdsSeal goes by the inode alone where one of two machines that share a folder is told no time of birth.
 func (f *folder) holdsSeal(name string) (bool, error) {
 	identity, err := identityOf(filepath.Join(f.dir, markedDir, name))
-	return err == nil && strings.HasSuffix(name, "@"+identity), err
+	sealed := name[strings.LastIndex(name, "@")+1:]
+	return err == nil && (strings.HasPrefix(identity, sealed) || strings.HasPrefix(sealed, identity)), err
 }
 
 // checkSeal is os.ErrNotExist if a copy has taken the folder's place.

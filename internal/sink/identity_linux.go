@@ -13,5 +13,8 @@ func identityOf(path string) (string, error) {
 	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &found); err != nil {
 		return "", &os.PathError{Op: "statx", Path: path, Err: err}
 	}
-	return fmt.Sprintf("%x-%x-%x", found.Ino, found.Btime.Sec, found.Btime.Nsec), nil
+	if found.Mask&unix.STATX_BTIME == 0 {
+		return fmt.Sprintf("%x-", found.Ino), nil
+	}
+	return fmt.Sprintf("%x-%x-%08x", found.Ino, found.Btime.Sec, found.Btime.Nsec), nil
 }

@@ -14,5 +14,5 @@ func identityOf(path string) (string, error) {
 	if err := unix.Stat(path, &found); err != nil {
 		return "", &os.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return fmt.Sprintf("%x", found.Ino), nil
+	return fmt.Sprintf("%x-", found.Ino), nil
 }

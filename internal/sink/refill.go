@@ -31,13 +31,15 @@ func (s *run) leftOff(ctx context.Context) (region.Timestamp, error) {
 }
 
 // refill sends again what came between where the destination left off and the checkpoint. No marker covers that.
-// word is the operator's that nothing up to it is needed.
+// word is the operator's that nothing up to it is needed, which the note then keeps for the next sink.
 func (s *run) refill(ctx context.Context, word, checkpoint region.Timestamp) error {
 	from, err := s.leftOff(ctx)
-	if err != nil || from == 0 || max(from, word) >= checkpoint {
+	if err != nil || from == 0 || from >= checkpoint {
 		return err
 	}
-	err = s.resend(ctx, max(from, word), checkpoint)
+	if word < checkpoint {
+		err = s.resend(ctx, max(from, word), checkpoint)
+	}
 	if errors.Is(err, client.ErrExpired) {
 		return fmt.Errorf("%s shows nothing after %d, and the changes from there to the checkpoint are no longer kept. If it has lost nothing, and its last sink "+
 			"only stopped before a marker, stop the other sinks and give --after %d. Otherwise %s", s.to, from, s.listed.Checkpoint, fillGap(0))

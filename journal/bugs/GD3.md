@@ -6,4 +6,4 @@
 
 **Fix.** It begins at how far the feed has really been read, or before any change that still waits.
 
-**Test.** Only the tester's case was run. The project has no test of its own for it yet.
+**Test.** `TestAQuestionBeginsWhereAFeedWithRareResolvedTimestampsHasBeenRead`.

@@ -14,6 +14,9 @@
 | Give the changes of that timestamp before the end | Built first. Outside judges took them for contents, out of order or twice, six times in four minutes under load |
 | Give no resolved timestamp until the feed has passed the checkpoint | A whole backlog would come before the contents' end |
 | Have the replicas note that the end was handed out | Its subscriber may have died before it had stored anything |
+| Refuse an `After` that is the checkpoint, where a change has the next timestamp | Stops for good a program that always gives its checkpoint, and died anywhere in the contents. That is far likelier than dying between the two batches |
+| Refuse it only once the replicas have noted that the end was handed out | Not built. It would give no wrong answer, but needs a new field in the log, and turns a repeat of what the subscriber already has into a stop |
+| End the contents one timestamp earlier | They would not stand at that timestamp if a change has the checkpoint's own, as one does after `--after` a commit |
 | Open the feed again after that end | It would have to reset the filter of repeats, the sorter and the previous values |
 
 **Cost.** Once for each such subscription, the contents' end waits for the history up to the next resolved timestamp, which is read twice. Over gRPC a subscriber still says `contents_consumed`.

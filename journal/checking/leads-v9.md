@@ -11,9 +11,7 @@ Models acting as testers read these in the code, and had no time to try them. No
 | Placement | A pending merge can remove one of `scatter`'s cuts. One planner can overwrite another's `--peers` |
 | Revocations | A replica that has one revocation, and not the next, tells a tenant's process of neither. The steps to a new authority cannot be repeated if they stop between their two moves |
 | Feeds | Thousands of quick splits and moves with borders of 15 KB left feeds 25 to 50 s behind at 512 MiB, with the server mostly idle. v0.8.0 was worse |
-| Kafka | On a real broker, another part's marker can precede a commit. If only that commit is lost, the advised `--after` would pass the change |
-| Tables | One of v0.8.0 that stands before its checkpoint gets a total without being counted. The first new sink alters `quarry_progress` with no lock timeout |
-| Folders | The first case of [GT2](../bugs/GT2.md) failed once in three runs after the note's last change, and was not traced |
+| Kafka | On a real broker, another part's marker can precede a commit. If only that commit is lost, the advised `--after` would pass the change. The fake broker writes commits at once, so that cannot be tried here |
 | Upgrades | The page has no row for strict decoders of JSON or row-level security |
 | Tests | `TestSlowServersGiveRightAnswers` and `TestOwnership` each failed once on an overloaded machine, and were not traced |
 
@@ -22,6 +20,9 @@ These have been looked into.
 | Lead | Outcome |
 |---|---|
 | An aborted marker behind Kafka's loss; an old `.resolved` file; a webhook after a restore; parts that are cut elsewhere | True, and fixed: [NA4](../bugs/NA4.md), [GT2](../bugs/GT2.md), [GR1](../bugs/GR1.md), [GR5](../bugs/GR5.md) |
+| The case of GT2 failed now and then | True, [traced and fixed](../bugs/GT2.md) |
+| The first new sink alters `quarry_progress` with no lock timeout | True. Behind a dump it held up every other sink. It now gives way after a second: `TestThirdPartyTableOfTheLastReleaseIsAlteredWithoutHoldingOthersUp` |
+| A table of v0.8.0 that stands before its checkpoint gets a total without being counted | By reading, no: `checkOwner` refuses it before any run |
 | A halved hashistore log gave neither service nor a message | Only a log shorter than an empty one was refused. Now so is any that is shorter than its last transaction left it: `TestACopyThatLacksAFileIsRefusedByItsName` |
 | Saving a roll opens Pebble for writing in a closed cluster | By reading, no: a closed cluster gives no roll |
 | `checkCaughtUp` is skipped while a subscription has no destination | By reading, harmless: another subscription's marker must reach `--after` anyway, and on its own `--after` is the operator's word to skip |

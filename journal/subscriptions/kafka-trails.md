@@ -54,7 +54,7 @@ At first a sink was refused if parts times partitions passed 87,000, or others h
 | Wait for a marker before writing to more partitions | The contents touch them all before the first marker |
 | **Keep the newest witnesses that fit** | Ships. A refused bookmark is halved, down to the 1 KiB that is never refused |
 
-What is left is KT7. A broker loses its newest records first, and a marker's loss shows by itself. So a loss passes only if the part has since written to more partitions than it keeps, which is 62 at least, and none of those lost anything. A running part still has its whole trail.
+What is left is KT7. A broker loses its newest records first, and a marker's loss shows by itself. So a loss passes only if the part has since written to more partitions than it keeps, which is 62 at least, and none of those lost anything. A running part still has its whole trail. `go run ./test/known KT7` shows it.
 `TestTheMostPartsGoToATopicOfManyPartitions` and `TestABookmarkThatLacksRoomKeepsTheNewestWitnesses` are its tests.
 
 ## A restart read every trail for every part

@@ -66,5 +66,6 @@ The model lists a copy's files at one moment, and has one part. Gaps in a listin
 
 ## Cost
 
+Where a machine is told no time of birth, as over some NFS, the inode alone is the seal, and a copy that happens to get the same one passes.
 A folder that is moved to another file system, and whose readers have deleted its files, is refused until the operator vouches for it. So it is at each start on a file system that does not keep inodes' numbers.
 A folder makes two more empty folders for each marker, with no more syncs. A bucket makes five more requests for each marker, and one for each file.

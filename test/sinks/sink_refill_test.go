@@ -72,3 +72,24 @@ func TestATopicOfTheLastReleaseThatIsBehindItsCheckpointIsFilled(t *testing.T) {
 	require.GreaterOrEqual(t, at, 0)
 	require.Less(t, slices.Max(headers[:at]), fmt.Sprint("quarry-resolved=", uint64(lost)))
 }
+
+// The first sink ends before its first checkpoint, and the next is not told.
+func TestWhatTheOperatorHasSkippedIsNotFilledIn(t *testing.T) {
+	f := newReadFolder(t)
+	f.stop()
+	f.store.Put(nil, []byte("b"), []byte("y"))
+	open := [][]byte{[]byte("a"), []byte("z")}
+	for _, key := range open {
+		require.NoError(t, f.store.Feed.Begin(openWrite, key))
+	}
+	running, await := f.SinkLog("--to", f.dir, fmt.Sprint("--after=", f.store.Timestamp()))
+	await("part=0")
+	await("part=1")
+	require.NoError(t, running.Process.Kill())
+	_ = running.Wait()
+	for _, key := range open {
+		f.store.Feed.Abort(openWrite, key)
+	}
+	f.start()
+	f.goesOn()
+}
