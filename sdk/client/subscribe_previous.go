@@ -198,16 +198,17 @@ func (s *Subscription) inquire(q *inquiry) (_ Batch, some bool, _ error) {
 		return Batch{}, some, nil
 	}
 	answers, some, err := s.decode(q.answers, &q.parts)
-	if q.answers.startedTooEarly(err) {
+	switch {
+	case q.answers.startedTooEarly(err):
 		l.givenUp = max(l.givenUp, q.answers.lowered)
 		l.end(q, false)
 		return Batch{}, true, nil
-	} else if errors.Is(err, refusal.Overloaded) {
+	case errors.Is(err, refusal.Overloaded):
 		q.most = max(q.asked/shrink, 1)
 		l.end(q, false)
 		q.pauseUpTo(longestAskPause)
 		return Batch{}, true, nil
-	} else if err != nil || !some {
+	case err != nil || !some:
 		return Batch{}, false, err
 	}
 	changes, err := q.Answer(answers.Changes)
