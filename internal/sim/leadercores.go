@@ -21,21 +21,24 @@ const (
 // seating says which cores the processes beside the replicas may use.
 type seating struct {
 	all []int
-	// used is the mean of the last looks.
-	used  float64
-	looks int
+	// used and ledWith are the means of the last looks.
+	used, ledWith float64
+	looks         int
 }
 
-// note takes the cores that all processes but the leader have used since the last look, the followers included.
-func (s *seating) note(used float64) {
+// note takes the cores that all processes but the leader have used since the last look, the followers included, and those that it has.
+func (s *seating) note(used, ledWith float64) {
 	s.looks = min(s.looks+1, seatingLooks)
 	s.used += (used - s.used) / float64(s.looks)
+	s.ledWith += (ledWith - s.ledWith) / float64(s.looks)
 }
 
-// choose leaves out as many of the leader's cores as the others can spare. They keep half, since their use is not known at first.
+// choose leaves out as many of the leader's cores as the others can spare, and at least its share of the machine,
+// which it would take from them anyway. They keep half, since their use is not known at first.
 func (s *seating) choose(leaders []int) []int {
-	spare := len(s.all) - max(int(math.Ceil(s.used/fullShare)), (len(s.all)+1)/2)
-	kept := leaders[:min(max(spare, 0), len(leaders))]
+	spare := len(s.all) - int(math.Ceil(s.used/fullShare))
+	share := int(math.Ceil(float64(len(s.all)) * s.ledWith / max(s.used+s.ledWith, 1)))
+	kept := leaders[:min(max(spare, share), len(s.all)/2, len(leaders))]
 	return slices.DeleteFunc(slices.Clone(s.all), func(core int) bool { return slices.Contains(kept, core) })
 }
 
@@ -72,8 +75,8 @@ func (r *run) clearLeadersCores() {
 	load := r.result.Schedule.Load
 	for ; r.clock.Now() < load.To && r.ctx.Err() == nil; r.sleepUntil(r.ctx, min(r.clock.Now()+seatingPeriod, load.To)) {
 		leader := cluster.Replicas[min(int(r.watcher.lastLeader()), len(cluster.Replicas))-1]
-		if used := meter.coresBeside(leader); r.clock.Now() >= load.From+seatingPeriod {
-			s.note(used)
+		if used, ledWith := meter.coresBeside(leader); r.clock.Now() >= load.From+seatingPeriod {
+			s.note(used, ledWith)
 		}
 		others := s.choose(leader.Cores())
 		bind(others)
@@ -91,12 +94,14 @@ type othersMeter struct {
 	looked  time.Time
 }
 
-// coresBeside returns how many all but one process have used since the last call. The first returns next to none.
-func (m *othersMeter) coresBeside(leader *localcluster.Process) float64 {
-	var total time.Duration
+// coresBeside returns how many all but one process have used since the last call, and how many that one has. The first returns next to none.
+func (m *othersMeter) coresBeside(leader *localcluster.Process) (others, its float64) {
+	var total, own time.Duration
 	note := func(p *localcluster.Process, usage localcluster.Usage) {
 		if p != leader {
 			total += usage.CPU - m.used[p]
+		} else {
+			own = usage.CPU - m.used[p]
 		}
 		m.used[p] = usage.CPU
 	}
@@ -106,5 +111,5 @@ func (m *othersMeter) coresBeside(leader *localcluster.Process) float64 {
 	}
 	length := time.Since(m.looked)
 	m.looked = time.Now()
-	return total.Seconds() / length.Seconds()
+	return total.Seconds() / length.Seconds(), own.Seconds() / length.Seconds()
 }
