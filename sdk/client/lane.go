@@ -102,6 +102,8 @@ type lane struct {
 	timer   *poll.Timer
 	checkAt time.Time
 	awaited context.Context
+	// expiredAt is when expire last went through the calls.
+	expiredAt time.Time
 	// outcomes and unflushed are what unlock has to see to.
 	outcomes  []outcome
 	unflushed *framed.Conn

@@ -99,8 +99,15 @@ func (l *lane) isReceiving(c *call) bool {
 
 // expire ends the calls that are cancelled or late. One that has been sent keeps its room until it is answered.
 func (l *lane) expire(now time.Time) {
-	// Calls that are due close together are ended together, since each check looks at them all.
-	const grain = 5 * time.Millisecond
+	// Calls that are due close together are ended together, since this looks at them all. The more wait, the less
+	// often it does, or a client that is short of cores would spend them on that.
+	const grain, restPerCall = 5 * time.Millisecond, 50 * time.Microsecond
+	rest := min(time.Duration(len(l.again)+len(l.queue)+len(l.sent))*restPerCall, longestQueue/4)
+	if rest > grain && now.Sub(l.expiredAt) < rest {
+		l.checkBy(l.expiredAt.Add(rest), now)
+		return
+	}
+	l.expiredAt = now
 	over := func(c *call) bool {
 		switch {
 		case c.done == nil:
