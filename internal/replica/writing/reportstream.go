@@ -4,19 +4,20 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/serving/buffers"
 	"quarry.example/quarry/server/internal/serving/framedserver"
 	"quarry.example/quarry/server/internal/serving/port"
 )
@@ -189,8 +190,6 @@ func (r *reportStream) receiveInSteps(length int) (mem.BufferSlice, error) {
 	return parts, nil
 }
 
-var reportPayloads = sync.Pool{New: func() any { return new([]byte) }}
-
 func (r *reportStream) receive(ctx context.Context, ticket framedserver.Ticket, length, weight int) error {
 	release, err := r.sender.Admit(ctx, length)
 	if err != nil {
@@ -205,12 +204,10 @@ func (r *reportStream) receive(ctx context.Context, ticket framedserver.Ticket, 
 	parts.Free()
 	defer message.Free()
 
-	buffer, _ := reportPayloads.Get().(*[]byte)
-	payload, pieces, err := wire.TranscodeReports(slices.Grow(*buffer, length), message.ReadOnlyData())
-	defer func() {
-		*buffer = wire.Recycle(payload)
-		reportPayloads.Put(buffer)
-	}()
+	buffer := buffers.Get(length)
+	defer buffers.Put(buffer)
+	payload, pieces, err := wire.TranscodeReports((*buffer)[:0], message.ReadOnlyData())
+	defer spoil.Slice(payload)
 	if err != nil {
 		return refusal.Invalid.If(err)
 	}
