@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -18,6 +19,10 @@ const (
 	crowdedBytes, crowdedGCPercent = 320 << 20, 60
 	// A heap of that size that is mostly keys or tombstones is quick to collect, since the collector does not read those.
 	bulkGCPercent = 25
+	// A crowd's is mostly buffers, but each of its goroutines must be stopped and unwound. A gRPC connection has four or more.
+	crowdGoroutines = 10_000
+	// A crowded leader looks at its heap every crowdedLook. It allows farGoal times its garbage before Go would step in.
+	crowdedLook, farGoal = 50 * time.Millisecond, 3
 )
 
 // spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, and the garbage of any
@@ -38,28 +43,54 @@ func (s *Server) spaceCollections(ctx context.Context) {
 		}
 	}
 	defer set(usualGCPercent)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}}
-	for wake.Sleep(ctx, time.Second) {
-		metrics.Read(samples)
-		stacks, scanned := samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		live := samples[0].Value.Uint64() + stacks
+	for pause := time.Second; wake.Sleep(ctx, pause); {
 		_, _, leads := s.node.Leader()
-		switch percent := gcPercentFor(uint64(s.state.Map.Stats().MemoryBytes), live); {
-		case percent == crowdedGCPercent && isBulk(live, scanned, stacks):
-			set(bulkGCPercent)
-		case leads:
-			set(percent)
-		default:
-			set(min(percent, usualGCPercent))
+		now := readHeap()
+		percent, due := now.plan(uint64(s.state.Map.Stats().MemoryBytes), leads)
+		set(percent)
+		if due {
+			s.reads.YieldDuring(runtime.GC)
+		}
+		if pause = time.Second; leads && now.crowded() {
+			pause = crowdedLook
 		}
 	}
 }
 
-// isBulk reports whether a heap is quick to collect for its size. A crowd's is mostly buffers, but each of its thousands of
-// goroutines must be stopped and unwound. See journal/requests/crowd-causes.md.
-func isBulk(live, scanned, stacks uint64) bool {
-	const stackWeight = 8
-	return scanned+stackWeight*stacks < live/2
+// heap is the process's, in bytes. live and scanned are as the last collection found them, stacks included.
+type heap struct {
+	live, scanned, garbage uint64
+	goroutines             int
+}
+
+func readHeap() heap {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+	}
+	metrics.Read(samples)
+	live, stacks, scanned, objects := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
+	return heap{live: live + stacks, scanned: scanned, garbage: max(objects, live) - live, goroutines: runtime.NumGoroutine()}
+}
+
+func (h heap) crowded() bool { return h.goroutines > crowdGoroutines }
+
+// plan returns the collector's setting, and whether to start a collection now.
+//
+// One that Go starts must end by its goal, so every goroutine that allocates is made to help, and among a crowd's the reports
+// wait tens of milliseconds. So a crowded leader sets a far goal, and starts each itself, while readers give way.
+// See journal/requests/crowd-causes.md.
+func (h heap) plan(mapBytes uint64, leads bool) (percent int, due bool) {
+	percent = gcPercentFor(mapBytes, h.live)
+	switch {
+	case h.crowded() && leads:
+		return farGoal * percent, 100*h.garbage > h.live*uint64(percent)*4/5
+	case !h.crowded() && percent == crowdedGCPercent && h.scanned < h.live/2:
+		return bulkGCPercent, false
+	case leads:
+		return percent, false
+	default:
+		return min(percent, usualGCPercent), false
+	}
 }
 
 // gcPercentFor returns the setting for a heap of which so much is in use.

@@ -28,6 +28,7 @@ type Service struct {
 	probe    probe
 	shared   sharedRounds
 	backlogs backlogs
+	yielding atomic.Bool
 	// life ends when Run returns.
 	life context.Context
 	end  context.CancelFunc

@@ -48,16 +48,26 @@ func (s *Service) adjustShares(ctx context.Context) {
 		protects := time.Since(reported) < protectFor
 		s.Budget.SetShares(shares(float64(cores.Count()), protects, leads))
 		if protects && leads {
-			s.Budget.YieldWhile(congested)
+			s.Budget.YieldWhile(s.congested)
 		} else {
 			s.Budget.YieldWhile(nil)
 		}
 	}
 }
 
-// congested reports whether goroutines are queueing for the cores. Go has no priorities, so each step of a report then queues too.
+// YieldDuring does work that takes much of the cores, while a leader's readers give way.
+func (s *Service) YieldDuring(work func()) {
+	s.yielding.Store(true)
+	defer s.yielding.Store(false)
+	work()
+}
+
+// congested reports whether goroutines are queueing for the cores, or soon would. Go has no priorities, so each step of a report then queues too.
 // A gRPC call costs several times its usual price during a garbage collection, and no fixed share allows for that.
-func congested() bool {
+func (s *Service) congested() bool {
+	if s.yielding.Load() {
+		return true
+	}
 	const usualBurst = 8
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(waiting)
