@@ -34,7 +34,7 @@ const (
 
 	// A span that reports had to search costs searchCost. Nobody can tell beforehand, so for dearFor their store's next ones are
 	// taken to be as dear, up to dearest times their cost.
-	searchCost, dearest, dearFor = 4, 16, 10 * time.Second
+	searchCost, dearest, dearFor = 10, 16, 10 * time.Second
 
 	// window is how much of the queue may be in the log and not yet applied, about 3 ms of work.
 	// With no light store to delay, it is soleWindow.
