@@ -39,7 +39,7 @@ type splitPart struct {
 // readPart appends the pieces to room, and returns that too.
 func readPart(payload []byte, room []region.Report) (*splitPart, []region.Report) {
 	p := &splitPart{payload: bytes.Clone(payload)}
-	d, batch := wire.Decode(p.payload), wire.ReportBatch{Reports: room}
+	d, batch := wire.Decode(p.payload), wire.ReportBatch{Reports: room, Chained: true}
 	id, total, before, body := d.Uint(), d.Uint(), d.Uint(), d.Bytes()
 	if d.Err() != nil || total > region.MaxPieces {
 		return p, room

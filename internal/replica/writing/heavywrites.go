@@ -108,12 +108,23 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 		return err
 	}
 	if !light {
-		p.queueReports(from.store, reports.Slices(p.version() >= state.Version8), len(payload), a)
+		p.queueReports(from.store, reports.Slices(partFormatAt(p.version())), len(payload), a)
 	}
 	if due {
 		p.wakeFor(to)
 	}
 	return nil
+}
+
+func partFormatAt(version state.Version) framedserver.PartFormat {
+	switch {
+	case version >= state.Version9:
+		return framedserver.ChainedParts
+	case version >= state.Version8:
+		return framedserver.PlainParts
+	default:
+		return framedserver.NoParts
+	}
 }
 
 func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messageBytes int, a asker) {

@@ -100,6 +100,18 @@ func TestTwoStoresLongSplitsGoInShortEntriesAndEachAppearsAtOnce(t *testing.T) {
 	})
 }
 
+// A replica of the last release cannot read a part that has each key once.
+func TestPartsHaveEachKeyOnceFromVersion9(t *testing.T) {
+	split := splitOf(1, 1, 3000, 100)
+	for version, share := range map[state.Version]float64{state.Version8: 1, state.Version9: 0.53} {
+		p := newTestProposals()
+		p.version = func() state.Version { return version }
+		require.NoError(t, p.submitReports(newTestSender(), split, newFuture(), framedserver.Ticket{}))
+		_, logged := takeAll(p)
+		require.InDelta(t, share, float64(logged)/float64(len(split)), 0.02)
+	}
+}
+
 func TestAHeartbeatWaitsForAFewPartsOfASplitAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newApplier(t)

@@ -17,7 +17,7 @@ const (
 	reportCost, fullReportCost, batchCost = 8, 48, 64
 	// sliceCost ends a slice: about 250 full reports, or 1,400 short heartbeats.
 	sliceCost = 32 << 10
-	// partCost ends a part of a split: about 700 pieces. A much shorter entry would be held back, for others to join it.
+	// partCost ends a part of a split: about 1,000 pieces. A much shorter entry would be held back, for others to join it.
 	partCost = 64 << 10
 )
 
@@ -27,14 +27,24 @@ type Part struct {
 	First, Total int
 }
 
+// PartFormat is how a cluster version has a long split in its log.
+type PartFormat uint8
+
+// The formats, oldest first.
+const (
+	NoParts PartFormat = iota
+	PlainParts
+	ChainedParts
+)
+
 // Cost estimates what the batch takes of the write path, in bytes of log.
 func (r *Reports) Cost() int {
 	return batchCost + len(r.Payload) + reportCost*r.Count + fullReportCost*r.Full
 }
 
-// Slices returns copies of the batch's parts, which may be applied one after another. It cuts a split or merge only with
-// inParts, if it is long, and marks each Part. The answers to them all are merged, and given to r.To when all have come.
-func (r *Reports) Slices(inParts bool) []Reports {
+// Slices returns copies of the batch's parts, which may be applied one after another. It cuts a split or merge only if the
+// format has parts and it is long, and marks each Part. The answers to them all are merged, and given to r.To when all have come.
+func (r *Reports) Slices(format PartFormat) []Reports {
 	whole := *r
 	if r.Cost() <= sliceCost || r.Count <= wire.WholeBatchReports && len(r.Payload) <= wire.WholeBatchBytes || len(r.Payload) == 0 {
 		whole.Payload = bytes.Clone(r.Payload)
@@ -44,14 +54,14 @@ func (r *Reports) Slices(inParts bool) []Reports {
 	defer sparePlaces.Put(spare)
 	*spare = wire.AppendPlaces(slices.Grow((*spare)[:0], r.Count), r.Payload)
 
-	c := cutter{merger: &merger{Replier: r.To}, body: r.Payload, places: *spare}
+	c := cutter{merger: &merger{Replier: r.To}, body: r.Payload, places: *spare, chained: format == ChainedParts}
 	earlier := earlierReports{body: r.Payload}
 	for start, end := 0, 1; start < len(c.places); start, end = end, end+1 {
 		for end < len(c.places) && c.places[end].Joined() {
 			end++
 		}
 		pieces := c.places[start:end]
-		long := inParts && isLong(pieces)
+		long := format != NoParts && isLong(pieces)
 		if long {
 			c.cut()
 		}
@@ -120,6 +130,8 @@ type cutter struct {
 	body   []byte
 	places []wire.Place
 	slices []Reports
+	// chained says that parts are.
+	chained bool
 	// next is the slice being filled, which begins after first reports. It has no payload yet, but so many bytes for one.
 	next         Reports
 	first, bytes int
@@ -146,7 +158,9 @@ func (c *cutter) addInParts(pieces []wire.Place) {
 			c.cut()
 			c.next.Part = Part{First: i, Total: len(pieces)}
 		}
-		c.take(&pieces[i])
+		if c.take(&pieces[i]); c.chained {
+			c.bytes -= pieces[i].KeyBytes() / 2
+		}
 	}
 	c.answers = len(pieces)
 	c.cut()
@@ -161,7 +175,11 @@ func (c *cutter) cut() {
 	if c.next.Count == 0 {
 		return
 	}
-	c.next.Payload = wire.AppendStretch(nil, c.body, c.places[c.first:][:c.next.Count])
+	write := wire.AppendStretch
+	if c.chained && c.next.Part.Total > 0 {
+		write = wire.AppendChain
+	}
+	c.next.Payload = write(nil, c.body, c.places[c.first:][:c.next.Count])
 	c.next.To = &slice{merger: c.merger, first: c.answered, count: c.answers}
 	c.slices, c.first, c.answered = append(c.slices, c.next), c.first+c.next.Count, c.answered+c.answers
 	c.next, c.bytes, c.answers = Reports{}, 0, 0

@@ -31,7 +31,7 @@ func TestALongMessageEndsBeforeAReportThatCouldOvertakeAnother(t *testing.T) {
 		reply, count := new(keptReply), 0
 		message := Reports{Payload: encoder.Buf, To: reply}
 		message.Count, message.Full = 2*regions, 2*regions
-		for _, slice := range message.Slices(true) {
+		for _, slice := range message.Slices(ChainedParts) {
 			count += slice.Count
 			slice.To.Reply(Ticket{}, wire.AppendUints(nil, 7), nil)
 		}

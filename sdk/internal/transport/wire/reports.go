@@ -19,7 +19,8 @@ const (
 	flagJoined     // a further piece of the previous report's split or merge
 	flagRoles      // learners and lagging stores follow the peers, from cluster version 6
 	flagNewSeen    // Seen differs from the previous report's, and comes after all else, from cluster version 7
-	flagsEnd
+	flagChained    // the start key is left out, and is the previous report's end, only in the parts of a split from cluster version 9
+	flagsEnd       = flagChained
 )
 
 // After its flags a report has its ID, version, conf_ver, term and counter.
@@ -136,7 +137,9 @@ type ReportBatch struct {
 	Joined []bool
 	// NoRoles makes a report with roles malformed, as it is before cluster version 6, and NoSeen one with Seen, as before 7.
 	NoRoles, NoSeen bool
-	lists           lists
+	// Chained allows what AppendChain writes.
+	Chained bool
+	lists   lists
 }
 
 // Decode replaces the batch with the reports in body.
@@ -160,6 +163,10 @@ func (b *ReportBatch) Append(body []byte) error {
 			return errLongBatch
 		}
 		flags := d.Uint()
+		chained := flags&flagChained != 0 && b.Chained && len(b.Reports) > first
+		if chained {
+			flags &^= flagChained
+		}
 		if flags >= flagsEnd || flags&flagRoles != 0 && b.NoRoles || flags&flagJoined != 0 && len(b.Reports) == first {
 			d.Fail()
 		}
@@ -175,7 +182,9 @@ func (b *ReportBatch) Append(body []byte) error {
 		if !r.Unmeasured {
 			r.Bytes, r.Keys = d.Uint(), d.Uint()
 		}
-		if !r.Short {
+		if chained {
+			r.Range, r.Peers = region.Range{Start: b.Reports[len(b.Reports)-2].Range.End, End: d.Bytes()}, b.lists.readStores(&d)
+		} else if !r.Short {
 			r.Range, r.Peers = d.Range(), b.lists.readStores(&d)
 		}
 		if flags&flagRoles != 0 {

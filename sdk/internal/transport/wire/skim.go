@@ -41,6 +41,7 @@ func skim(body []byte, named func(store uint64), places *[]Place) (o Outline, er
 			numbers += 2
 		}
 		d.skipUints(numbers)
+		keysAt := d.at
 		if flags&flagShort == 0 {
 			keys := d.Range()
 			keyBytes = len(keys.Start) + len(keys.End)
@@ -55,7 +56,9 @@ func skim(body []byte, named func(store uint64), places *[]Place) (o Outline, er
 		}
 		o.Full, o.LacksSeen = o.Full+int(^flags&flagShort), o.LacksSeen || seen == 0
 		if places != nil {
-			*places = append(*places, Place{leader: leader, seen: seen, start: int32(start), end: int32(d.at), keyBytes: int32(keyBytes), flags: uint8(flags)})
+			*places = append(*places, Place{
+				leader: leader, seen: seen, start: int32(start), end: int32(d.at), keysAt: int32(keysAt), keyBytes: int32(keyBytes), flags: uint8(flags),
+			})
 		}
 	}
 	return o, d.Err()

@@ -228,7 +228,30 @@ func requireStretchesAgree(t *testing.T, body []byte, whole *ReportBatch) {
 		require.NoError(t, stretch.Decode(AppendStretch(nil, body, places[i:end])))
 		require.Equal(t, whole.Reports[i:end], stretch.Reports)
 		require.Equal(t, append([]bool{false}, whole.Joined[i+1:end]...), stretch.Joined)
+		chain := ReportBatch{Chained: true}
+		require.NoError(t, chain.Decode(AppendChain(nil, body, places[i:end])))
+		require.Equal(t, stretch.Reports, chain.Reports)
 	}
+}
+
+func TestAChainHasEachBorderOnceAndOnlyAPartMayBeOne(t *testing.T) {
+	var e ReportEncoder
+	for i, keys := range []string{"ab", "bc", "cd", "xy", "yz", "yz", "za"} {
+		r := region.Report{Seen: 1, Short: i == 5}
+		r.Leader, r.Range = 1, region.Range{Start: bytes.Repeat([]byte{keys[0]}, 99), End: bytes.Repeat([]byte{keys[1]}, 99)}
+		e.Add(&r, i > 0)
+	}
+	requireSkimAgrees(t, e.Buf)
+	var plain ReportBatch
+	require.NoError(t, plain.Decode(e.Buf))
+	chain, read := AppendChain(nil, e.Buf, AppendPlaces(nil, e.Buf)), ReportBatch{Chained: true}
+	require.Len(t, chain, len(e.Buf)-3*100)
+	require.NoError(t, read.Decode(chain))
+	require.Equal(t, plain.Reports, read.Reports)
+
+	require.ErrorIs(t, plain.Decode(chain), ErrMalformed)
+	requireSkimAgrees(t, chain)
+	require.ErrorIs(t, read.Append([]byte{flagChained | flagUnmeasured, 1, 1, 1, 1, 1, 0, 0}), ErrMalformed)
 }
 
 func TestSkimmingAgreesWithDecodingOnDamagedBatchesToo(t *testing.T) {
