@@ -24,6 +24,17 @@ That halves the median, but a stall of 0.5 s would move every proxy, and could h
 | The case: six over gRPC, at any server | 3.4, 3.6, 4.2 | 3.2, 3.2, 4.5 |
 | The same in Go | 4.8, 6.0, 6.1 | 5.4, 5.4, 4.8 |
 
+**A second look,** with every step of each feed logged, found two waits that were for nothing.
+
+| Wait | Now |
+|---|---|
+| A Go client forgot which servers had been silent once the third said that it could not gather. It then waited for both again, 1.2 s each | It waits for each once (`TestAFeedWaitsForEachSilentServerOnlyOnce`) |
+| A proxy that was new at the third server waited for both too, though its relay had not heard them for seconds | It does not if they have been quiet for a second, when an open stream would have broken |
+
+Either alone gained nothing that could be told: 4.8, 5.1 and 6.3 s with the second, and 5.0, 5.8 and 7.2 with the first, on a busy machine. With both, on cores of their own, the case in Go had 5.5, 3.1 and 3.0 s, against 6.0, 5.3 and 6.0.
+Four more runs on shared cores had 2.9 to 4.0. The 5.5 was not traced. A relay's link is dropped after 3 s, and a proxy that comes later still waits for both servers, until the shards are cut anew.
+Over gRPC it stayed at 3.2 s, which is the client's own 1.5 s for each frozen server in turn. With the luck to try the third first, it is under 2.
+
 **Left.** A subscriber that is itself at a frozen server waits out that one, and perhaps the second, before it comes to the third. It knows nothing of relays. Dialling all servers at once would spare that, and cost a crowd three handshakes each.
 
 **Case.** `go run ./test/known KF28` freezes two servers of three, and had 3.2 s. Every change arrives, and the wait is a sum of timeouts on real sockets, so only a clock shows it.

@@ -47,8 +47,7 @@ func (p *Proxy) openRemote(server string, request *quarryv1.SubscribeRequest) me
 	if request.GetUnlessHistory() && h.source.Mesh.PassesOver(server) {
 		return refused{errSlowLink}
 	}
-	// A short stall makes a server quiet too. So that moves no stream, and only spares one that has broken a second wait.
-	if time.Since(p.lostAt) < h.source.Timeouts.Failure && h.source.Mesh.Quiet(server) {
+	if p.isSilent(server) {
 		return refused{merge.ErrSilent}
 	}
 	request.ClusterId = h.source.Cluster.ClusterID()
@@ -71,6 +70,16 @@ func (p *Proxy) openRemote(server string, request *quarryv1.SubscribeRequest) me
 	}
 	h.PassedOn.Add(1)
 	return r
+}
+
+// isSilent reports whether a new stream need not wait to find that out. A short stall makes a server quiet too, so that moves no
+// stream. But it is enough if one has just broken, or if one that had been open would have by now.
+func (p *Proxy) isSilent(server string) bool {
+	source := p.hub.source
+	if time.Since(p.lostAt) < source.Timeouts.Failure {
+		return source.Mesh.Quiet(server, 0)
+	}
+	return source.Mesh.Quiet(server, source.Timeouts.Stranded)
 }
 
 func (r *remoteStream) findTap(after region.Timestamp) *tapReader {

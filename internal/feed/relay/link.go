@@ -32,6 +32,8 @@ type link struct {
 	scans quarryv1.FeedRelayServiceClient
 	// quiet is set while the link's reader has waited the hedge timeout for a byte.
 	quiet atomic.Bool
+	// heardAt is the mesh's clock when its reader last began to wait.
+	heardAt atomic.Int64
 	// slow is its gauge's verdict.
 	slow atomic.Bool
 	// batch belongs to its reader.
@@ -117,6 +119,7 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 	waiting := func(begins bool) {
 		if begins {
 			began = m.Clock.Now()
+			l.heardAt.Store(int64(began))
 			watchdog.Reset(m.config.Timeouts.Hedge)
 			return
 		}

@@ -503,3 +503,13 @@ func TestAnotherClustersServerIsNoRelay(t *testing.T) {
 	err := w.servers[0].connectRemote(t.Context(), newLink(w.serve(2).config.Address))
 	require.ErrorIs(t, err, refusal.WrongCluster)
 }
+
+func TestAServerIsQuietOnlyForAsLongAsItHasBeen(t *testing.T) {
+	w := newWorld(t, 2)
+	hearer, frozen := w.servers[0], w.servers[1]
+	frozen.frozen.Store(true)
+	w.await(func() bool { return hearer.Quiet(frozen.config.Address, 2*timeouts.Default.Hedge) })
+	require.False(t, hearer.Quiet(frozen.config.Address, time.Hour))
+	frozen.frozen.Store(false)
+	w.await(func() bool { return !hearer.Quiet(frozen.config.Address, 0) })
+}

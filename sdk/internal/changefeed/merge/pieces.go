@@ -41,6 +41,8 @@ type search struct {
 	// began is when it first failed. tried are the offers that have since the last pause.
 	began time.Time
 	tried []offer
+	// silent are the servers that have kept it waiting since then, and would again for any of their offers.
+	silent []string
 	// apart says that a server could not get all the keys from the others.
 	apart bool
 }
@@ -50,7 +52,7 @@ func (s *search) isPatient(now time.Time) bool {
 }
 
 func (s *search) untried(o *offer) bool {
-	return !slices.ContainsFunc(s.tried, func(t offer) bool {
+	return !slices.Contains(s.silent, o.server) && !slices.ContainsFunc(s.tried, func(t offer) bool {
 		return t.server == o.server && (t.generation == o.generation || o.indirect)
 	})
 }
@@ -64,7 +66,9 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 	if err == nil {
 		return accepted
 	}
-	if f.hangUp(p); accepted {
+	// A server accepts a feed that it is to gather before it knows whether it can.
+	ungathered := errors.Is(err, ErrElsewhere) && p.indirect
+	if f.hangUp(p); accepted && (p.advanced || !ungathered) {
 		p.search = search{}
 	}
 	if errors.Is(err, ErrAgain) {
@@ -73,8 +77,11 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 	}
 	p.search.began, p.search.tried = cmp.Or(p.search.began, now), append(slices.Clip(p.search.tried), p.offer)
 	switch p.why, p.retryAt = whyFailed, now; {
-	case errors.Is(err, ErrElsewhere) && p.indirect:
-		p.search = search{apart: true}
+	case ungathered:
+		p.search.tried, p.search.apart = nil, true
+		if len(p.search.silent) == 0 {
+			p.search.began = time.Time{}
+		}
 	case errors.Is(err, ErrShortLog):
 	case errors.Is(err, ErrSilent):
 		f.trouble, p.search.began = err, earlier(p.search.began, now.Add(-dryAfter))
@@ -86,6 +93,9 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 	// An address on the list may since have been taken by another cluster's server.
 	case refusal.Retryable(err) || errors.Is(err, refusal.WrongCluster):
 		f.config.Directory.avoid(p.server, now.Add(avoidFailed), now)
+		if min(now.Sub(p.openedAt), now.Sub(p.readAt)) >= dryAfter {
+			p.search.silent = append(slices.Clip(p.search.silent), p.server)
+		}
 		if f.trouble = err; !refusal.Retryable(err) {
 			f.trouble = refusal.Unavailable.If(err)
 		}

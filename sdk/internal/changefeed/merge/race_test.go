@@ -206,3 +206,55 @@ func TestAHeavyFeedGoesToTheShardsThoughAllAreLate(t *testing.T) {
 	c := &congested{lag: 10 * time.Second, serverLag: 5 * time.Second, rivalLag: 5 * time.Second, noPass: ErrNoPass}
 	require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
 }
+
+// frozen is a Network of three servers, two of which share a shard and are silent. The third cannot gather that, but would capture it.
+type frozen struct {
+	mute
+	now   time.Time
+	waits map[string]int
+}
+
+func (n *frozen) Open(server string, request *quarryv1.SubscribeRequest) Stream {
+	switch {
+	case server != "C":
+		n.waits[server]++
+		return &failing{network: n, at: n.now.Add(dryAfter), err: refusal.Unavailable.Because("it is silent")}
+	case request.GetMerges():
+		return &failing{network: n, accepted: true, err: ErrElsewhere}
+	default:
+		return &n.mute
+	}
+}
+
+type failing struct {
+	mute
+	network  *frozen
+	accepted bool
+	at       time.Time
+	err      error
+}
+
+func (s *failing) State() (bool, error) {
+	if s.network.now.Before(s.at) {
+		return s.accepted, nil
+	}
+	return s.accepted, s.err
+}
+
+func TestAFeedWaitsForEachSilentServerOnlyOnce(t *testing.T) {
+	list := listing(1, true, "", "b", "c", "", "")
+	list.Servers, list.Shards.Shards = list.Servers[:3], list.Shards.Shards[:3]
+	for seed := range uint64(100) {
+		d, n := new(Directory), &frozen{mute: mute{pass: answer{err: ErrNoPass}}, now: time.Now(), waits: map[string]int{}}
+		d.Update(list)
+		f := New(Config{Directory: d, Network: n, Seed: seed}, n.now)
+		for steps, accepted := 0, false; !accepted; steps++ {
+			require.Less(t, steps, 1000)
+			n.now = n.now.Add(10 * time.Millisecond)
+			var err error
+			accepted, err = f.Accepted(n.now)
+			require.NoError(t, err)
+		}
+		require.Equal(t, map[string]int{"A": 1, "B": 1}, n.waits, "seed %d", seed)
+	}
+}
