@@ -11,8 +11,10 @@ Putting answered reads first would still cost each page up to 2 s. A share for e
 
 In one run of the first case, all 200 keys then came in 0.2 to 0.6 s, five times of five, with up to 1,242 reads hung.
 
-**Left.** Hung reads from keys that are each new still take 16 places a second.
+**New keys.** Hung reads from keys that are each new, as questions about previous values are, still filled the queue. Each page of a healthy read then waited 10 s beside 300 such readers.
+So a gate also keeps, in key order, where reads began to hang and where they were answered again. A new key fares as the nearest before it did, and those among the hung have a third kind of place.
+A healthy region that lies just after a hung one waits among them for its first page, as every page did before. Hung keys that only ever fall are not caught.
 
-**Cost.** Up to 32 more reads of each kind may be at work in a store.
+**Cost.** Up to 64 more reads of each kind may be at work in a store, though only once some have stalled or been given up. A gate keeps up to 256 KiB of keys.
 
-**Test.** `TestReadersOfAHungRegionThatRetryHoldUpNoOther`, which drives the gate on a simulated clock.
+**Tests.** `TestReadersOfAHungRegionThatRetryHoldUpNoOther` and `TestEverNewKeysOfAHungRegionDelayAnotherOnlyOnce`, which drive the gate on a simulated clock. The second part was not shown with processes.
