@@ -46,6 +46,7 @@ var (
 	narrow    = flag.Int("narrow", 0, "subscribers, three to a client")
 	width     = flag.Int("width", 2300, "their regions")
 	wide      = flag.Int("wide", 0, "subscribers to every key")
+	warm      = flag.Bool("warm", false, "give the subscribers' process its memory before the load")
 	seconds   = flag.Int("seconds", 0, "of writes")
 	drain     = flag.Int("drain", 20, "most seconds after them")
 	patience  = flag.Int("patience", 90, "seconds for attaching")

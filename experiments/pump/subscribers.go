@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,7 +61,22 @@ func p99(all []int64) int64 {
 	return append(all, 0)[len(all)*99/100]
 }
 
+// prepareHeap touches as much memory as the subscribers come to use, and returns a ballast that keeps it. They stand for a thousand
+// processes. As one, they would collect four times in the load's first 300 ms, and that would be most of the worst second's lag.
+func prepareHeap() (ballast []byte) {
+	ballast = make([]byte, 1<<30)
+	touched := make([]byte, 600<<20)
+	for i := 0; i < len(touched); i += os.Getpagesize() {
+		touched[i] = 1
+	}
+	runtime.GC()
+	return ballast
+}
+
 func runSubscribers() {
+	if *warm {
+		defer runtime.KeepAlive(prepareHeap())
+	}
 	narrows, wides := &cohort{resolved: make([]atomic.Uint64, *narrow)}, &cohort{resolved: make([]atomic.Uint64, *wide)}
 	var ready sync.WaitGroup
 	ready.Add(*narrow + *wide)

@@ -1,0 +1,64 @@
+# Where a resolved timestamp's time goes
+
+## The problem
+
+At a million writes a second, [the pump](../../experiments/pump) had a worst lag of 368 to 442 ms, where v0.7.0's servers had 261 to 349. The aim is 300. It had not been traced.
+
+## The hops
+
+[A patch](../../experiments/ingest/trace-hops.patch) logs how old each timestamp is at each hop. These are single runs of c41831a5, in ms: the median, and the worst process's p99.
+The pump had eight servers on 16 cores, and all else on 8, of a shared machine. Its writes commit at once. The simulator's stay open for up to 100 ms, and it ran a twentieth of `ingest` on four cores, with each store as busy as in the whole.
+
+| A timestamp's age when | Pump, a calm second | Pump, the load's first second | Simulator |
+|---|---|---|---|
+| Its store ticks | 2; 17 | 2; 39 | **20; 92** |
+| The relay has it | 2; 16 | 3; 81 | 20; 92 |
+| The capture has it | 5; 18 | 9; 112 | 21; 84 |
+| The frontier has the slowest store's | **112; 130** | 119; 292 | **148; 204** |
+| It is sent to a narrow subscriber | 115; 135 | 122; 227 | 134; 175 |
+| That has it | 117; 135 | 134; **473** | |
+| That has the next | 153; 176 | 172; 506 | |
+| It is sent to a subscriber to every key | 115; 131 | **351; 523** | 137; 175 |
+| That has it | 122; 138 | 373; 539 | |
+| That has the next | 135; 157 | 387; 546 | |
+| **Lag, p99** | 174 and 178 | 482 and 570 | 219 |
+
+A narrow range waits for fewer stores than a server does. Sealing the log takes under a millisecond, and merging about 7.
+
+**The limit** is the tick's 100 ms, since some store is always about to tick, and a round of 37: about 140 ms. A write that stays open for longer than a tick adds the difference.
+So a calm second is within 1.3 times of it. The rest is the relay's beat and the seal's. Three things stood out.
+
+## A tick that stopped short stood until the next
+
+[A busy store's tick](ingest.md#the-causes) stops at its oldest young write, so lag was the tick's interval *plus* that write's age. The store now promises the rest as soon as those writes are finished, which makes it the longer of the two.
+In the simulator's run that alone took the p99 from 219 to 169 ms. It costs one more event of 19 bytes in each interval, which shares a write with the commits.
+A feed server counts a store's ticks to tell when a rival has been silent, so beside a busy store it may say so twice as soon. Stores could always tick as often as they liked.
+
+| Not built | Why |
+|---|---|
+| Hold the whole tick back until those writes are finished | The wait moves from one tick to the next, and the sum is the same |
+| Announce the few oldest writes, and stop at the next | 2.4% of the writes would be announced, for about a quarter of a core |
+| Tick twice as often | Twice the timestamps and packets, for idle stores too |
+
+## A heavy feed left its proxy late
+
+A subscriber to every key [hears one server](../delivery/wide-crowds.md) until it has been sent 32 MiB. It noticed that at its next review, and saw its probes' answers at the one after, 200 ms each.
+It fell behind meanwhile, and then got all that again. It now does both at once.
+
+## The worst second was the subscribers' own process
+
+In every run it was the load's first, in which the writes go from none to a million a second. The servers were on time, and the narrow subscribers read late.
+The pump has their 1,000 clients in one process. Its heap went from 55 MB to 300 or 500 in 300 ms, with four collections, and each new page costs 2 µs on these machines.
+That is the pump's doing, so `-warm` now gives that process its memory first. These are single runs on the shared machine.
+
+| Servers | The first second's lag, ms | With `-warm` |
+|---|---|---|
+| v0.7.0 | 599 | 271 |
+| c41831a5 | 487 to 621, in five runs | 263; 317 |
+
+**So v0.7.0's servers were no better here.**
+
+| Tried | Result |
+|---|---|
+| [Connections share their read buffers](../../experiments/ingest/shared-read-buffers.patch), which were half of that growth | 1,190, 988 and 1,158 ms, against 1,068, 906 and 759, on a busier machine. A reader that waits for the collector keeps its 256 KiB, so the heap doubled |
+| Early rounds stop within 15 ms of a surge, and not 250 | 618 and 809 ms against 621 and 521, and warm 307 and 420 against 263 and 317. Dropped |
