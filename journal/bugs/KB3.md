@@ -1,6 +1,6 @@
 # KB3: one store's largest split holds up the others
 
-**Found by** a model reading the project's records. **Mostly fixed** by [sending it in parts](../map/long-splits.md), which says what is left. `TestKB3_NoEntryOfALongSplitWritesOver8000Regions`, in `test/known/core`, shows the last step. Since [JM2](JM2.md) a store that repeats any such split gets about 6,000 pieces a second judged, so the longest last step comes every 2.5 s at most. No way was found to shorten the step itself: readers must see all of its pieces at once. The rest of this page is from before that.
+**Found by** a model reading the project's records. **Mostly fixed** by [sending it in parts](../map/long-splits.md), which says what is left. `TestKB3_NoEntryOfALongSplitWritesOver8000Regions`, in `test/known/core`, shows the last step. Since [JM2](JM2.md) a store that repeats any such split gets about 6,000 pieces a second judged, so the longest last step comes every 2.5 s at most. No way was found to shorten the step itself: readers must see all of its pieces at once. It has since been [made about a third quicker](../map/splits-end-to-end.md). The rest of this page is from before that.
 
 **How it shows.** `bench/run bench/crowd/split.json`, in which one store splits a region in 16,384 and merges it again as often as it may. `split-long-keys.json` makes each split 16 MB.
 At a twentieth of the map, on eight busy cores, that one had a heartbeat p99 of 334 ms and an election, in one run.

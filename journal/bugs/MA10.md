@@ -31,3 +31,5 @@
 `go run ./test/known MA10` shows the batch that still waits.
 
 **Why it stays.** The slow hosts have been charged before their batches were read, and the memory holds bytes that they did send. With any bound, enough of them fill it, so a larger room only moves the edge. To let the next batch in, one must cut them off, which the server does after 2 s and a second for each MiB, or keep their bytes on disk. That was weighed and not built: it would write beside the log, gateways have no folder, and gRPC takes a message whole.
+
+A disk would not end it either. A split must be held whole until its last byte, and any number of hosts can stop just short of that. So whatever holds them has a bound that enough of them fill, unless they are cut off.

@@ -34,3 +34,6 @@ The tests are `TestLongBlocksFillTheSamePagesWhateverTheirLength` and `TestAQueu
 
 **Still open.** What held the records of 6 million regions cannot hold keys, so a store that fills its quota both ways in turn takes 1.5 GiB, and for some minutes up to 0.8 more in tombstones. `TestMA7_FreedMemoryServesLongKeys` now shows that.
 Records never move, since readers take no lock. Charging a store for its past peak would refuse it the regions that its claim lets it regain after a wrong merge.
+
+**A third look, with nothing built.** A record could move after all, as an ordinary edit of its leaf and its ID's cell, and the emptied chunks could become pages for keys. But the table could shrink only once every reader, the index
+and any snapshot had passed the move. And the ID table, the index and the lists would keep 0.4 GiB, so with the keys and the tombstones a store would still pass the limit.

@@ -13,4 +13,11 @@ An honest store sends such a change only if the map has missed its merges, as a 
 
 **Tried.** Having every piece over more than three regions detach them, to be swept later as a wide report's are. The case's entry took 6.8 to 10.4 ms in five runs, against 6.3 to 9.6. At 16 regions a piece, detaching costs as much as replacing.
 
+**Tried again.** [Evicting is a third quicker](../map/evicting-and-loading.md), by the same rules, so the bound is about 0.2 s. Two ways to end the wait were worked out on paper:
+
+| Option | Why not |
+|---|---|
+| Detach all that a stretch of good pieces replaces, in one go | Judging and saving 16,384 known IDs would still take about 55 ms, and pieces that are outdated in turn would leave no stretch |
+| Apply it over several entries, and publish nothing until the last | Orders, explanations and snapshots all read what is published, and must agree among replicas. Lookups would wait as long as before |
+
 **Case.** `TestWP1_*`, in `test/known/core`.

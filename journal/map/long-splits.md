@@ -85,6 +85,8 @@ So the leader alone takes 18 to 35 ms, against a roofline of about 6 at that siz
 
 ## What is left
 
+[splits-end-to-end.md](splits-end-to-end.md) has what was done about these.
+
 - **The last step of the largest split is twice the aim of 2 ms,** which holds up to about 8,000 pieces. The roofline is about 100 ns a piece, and it takes 250. The profile is flat: the keys take 36%, and the ID table 35%.
   Filing the IDs on a second goroutine could save a third. IDs that have been used before are looked up in that step too.
 - **Pieces that are no series are judged one by one,** at 0.5 to 2 µs each: those of a repeated or outdated split, those of 2 GiB or more, and those that each name other stores.
