@@ -1,9 +1,8 @@
 package sink
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -25,8 +24,6 @@ type holding struct {
 	Trails []trail
 	// Gutted says that a topic has been seen to lack one. A bookmark keeps that, since compaction may remove what showed it.
 	Gutted bool
-	// Recency, if known, is higher for each partition of the first trail that the part has written later. No bookmark keeps it.
-	Recency []uint64
 }
 
 // untold is a holding's Through where retention has removed the markers.
@@ -39,6 +36,27 @@ type readable interface {
 	left() holding
 	// holds reads how far it goes now, and disturbs no sink. It need not look for markers if it has none that wanted could need.
 	holds(ctx context.Context, wanted holding) (holding, error)
+}
+
+// bookmarkHead is followed by the part's trail, if it has one.
+type bookmarkHead struct {
+	Through, Began region.Timestamp
+	Gutted         bool
+}
+
+// bookmark is for the holding of one part.
+func (h holding) bookmark() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, bookmarkHead{h.Through, h.Began, h.Gutted}) // It has only numbers.
+	encoded, _ = binary.Append(encoded, binary.BigEndian, h.trail())
+	return encoded
+}
+
+func holdingOf(bookmark []byte) holding {
+	var head bookmarkHead
+	length, _ := binary.Decode(bookmark, binary.BigEndian, &head) // Without one, nothing is known.
+	own := make(trail, len(bookmark[length:])/binary.Size(witness{}))
+	_, _ = binary.Decode(bookmark[length:], binary.BigEndian, own)
+	return holding{Through: head.Through, Began: head.Began, Gutted: head.Gutted, Trails: []trail{own}}
 }
 
 // trail returns the first that is not empty, or nil.
@@ -55,7 +73,7 @@ func (h holding) lacks(wanted holding) bool {
 
 // join has h's trails first.
 func (h holding) join(other holding) holding {
-	return holding{max(h.Through, other.Through), max(h.Began, other.Began), slices.Concat(h.Trails, other.Trails), h.Gutted || other.Gutted, h.Recency}
+	return holding{max(h.Through, other.Through), max(h.Began, other.Began), slices.Concat(h.Trails, other.Trails), h.Gutted || other.Gutted}
 }
 
 // withTrailOf keeps only the lengths of the other parts' trails. The part that marks reads those back, and every sink as it starts.
@@ -204,15 +222,8 @@ func (s *run) saveHolding(ctx context.Context, saved client.NamedSubscription) e
 	if to, can := s.to.(readable); can {
 		s.held = to.left().or(s.held)
 	}
-	for {
-		saved.Bookmark = s.held.bookmark(cmp.Or(s.bookmarkRoom, math.MaxInt))
-		err := s.save(ctx, saved)
-		if !errors.Is(err, client.ErrInvalid) || len(saved.Bookmark) <= leastBookmarkRoom {
-			return err
-		}
-		// The room depends on the parts, and on what other subscriptions have taken.
-		s.bookmarkRoom = max(len(saved.Bookmark)/2, leastBookmarkRoom)
-	}
+	saved.Bookmark = s.held.bookmark()
+	return s.save(ctx, saved)
 }
 
 // mark has a topic's marker rely on what the other parts have saved.

@@ -42,9 +42,6 @@ type kafka struct {
 	patience time.Duration
 	// written is the part's trail, and synced what that was at the last Sync. Both are nil until it has connected.
 	written, synced trail
-	// recency has, for each keyed partition, how many commits the part had made with its last one there.
-	recency []uint64
-	commits uint64
 	// others are the trails that the other parts have saved with their checkpoints, by index.
 	others []trail
 	// marked is the run's last marker.
@@ -93,7 +90,7 @@ func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error)
 }
 
 func (k *kafka) left() holding {
-	return holding{Through: k.marked, Gutted: k.gutted, Trails: []trail{k.synced}, Recency: k.recency}
+	return holding{Through: k.marked, Gutted: k.gutted, Trails: []trail{k.synced}}
 }
 
 // resume has an open run go on from the trail of the part's last.
@@ -277,19 +274,7 @@ func (k *kafka) commit(ctx context.Context, records []kgo.Record) error {
 		return err
 	}
 	k.written = k.written.after(records)
-	k.noteRecency(records)
 	return nil
-}
-
-func (k *kafka) noteRecency(committed []kgo.Record) {
-	if k.commits++; k.recency == nil {
-		k.recency = make([]uint64, k.keyed)
-	}
-	for i := range committed {
-		if partition := int(committed[i].Partition); partition < len(k.recency) {
-			k.recency[partition] = k.commits
-		}
-	}
 }
 
 func (k *kafka) Close() {

@@ -26,8 +26,6 @@ type run struct {
 	covered region.Timestamp
 	// held is the most that the destination is known to have held at a checkpoint.
 	held holding
-	// bookmarkRoom is 0 until the cluster has refused a bookmark.
-	bookmarkRoom int
 	// token is taken only once, so that a sink that has been replaced cannot take the subscription back.
 	token uint64
 }

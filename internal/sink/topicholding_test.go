@@ -41,7 +41,7 @@ func TestOtherPartitionsDoNotMakeUpForOneThatHasLostItsEnd(t *testing.T) {
 			require.NoError(t, to.Mark(t.Context(), earlier))
 		}
 		require.NoError(t, to.Sync(t.Context(), 9))
-		saved := holdingOf(to.left().bookmark(leastBookmarkRoom))
+		saved := holdingOf(to.left().bookmark())
 		lacks := func() bool {
 			next, err := open(1)
 			require.NoError(t, err)

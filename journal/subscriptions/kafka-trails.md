@@ -34,28 +34,27 @@ Only the last was built.
 
 - A trail's record that compaction or retention has removed counts as there, if the partition is long enough. To hide a loss, other producers must make up its length, and their records be removed too, before a sink looks.
 - A leader that is replaced, loses records and comes back between two checkpoints, with its connections unbroken, shows only in the offsets of the next write.
-- Where a trail [has no room](#where-a-trail-has-no-room), the loss of a record that was left out, if no marker follows it and its part restarts, or is passed by a marker before its next checkpoint.
 - All of this has met only franz-go's fake broker. Debian and conda-forge have only clients.
 
 ## Cost
 
-A bookmark has 12 bytes a partition, where it had 24 in all. What is over 1 KiB shares the room of long keys, and a subscription's may have 1 MiB together.
+A bookmark has 12 bytes a partition, where it had 24 in all. What is over 1 KiB shares the room of long keys, and a subscription's may have 1 MiB together. So parts times partitions can be 87,000 at most, and a sink beyond that is refused at its start.
 Each part's save is answered with every part's bookmark. A sync and a marker each ask for the leaders and try their connections, in place of asking for the ends.
 
 ## Where a trail has no room
 
-At first a sink was refused if parts times partitions passed 87,000, or others had taken the room. v0.8.0 had no such limit.
+A sink is refused, before it writes, if parts times partitions pass 87,000 or others have taken the room. v0.8.0 had no such limit, and no proof. The step is a subscription with fewer parts, which can go on in the same topic.
 
 | Option | Verdict |
 |---|---|
 | More room | 64 parts and 10,000 partitions would put 8 MB into the log each second, and into each answer |
-| Keep the trail in the topic | Readers would get a new kind of record, and compaction would remove it |
+| Keep the trail in the topic, and its digest in the bookmark | Only one part writes markers, and it learns the others' trails from their bookmarks. Any other record is new to readers, and compaction removes it |
+| Only a digest, worked out again from the topic | Each record must name its run and commit, each proof reads every partition back to an old marker, and compaction then refuses a sound topic |
+| One trail for all the parts | A part can write behind another's loss, so the last record proves only itself. Merging needs a round among the parts before each checkpoint, which a stuck part would hold up |
 | Keep it as a consumer group's offsets | Needs a right that sinks of v0.8.0 lack |
 | Wait for a marker before writing to more partitions | The contents touch them all before the first marker |
-| **Keep the newest witnesses that fit** | Ships. A refused bookmark is halved, down to the 1 KiB that is never refused |
-
-What is left is KT7. A broker loses its newest records first, and a marker's loss shows by itself. So a loss passes only if the part has since written to more partitions than it keeps, which is 62 at least, and none of those lost anything. A running part still has its whole trail. `go run ./test/known KT7` shows it.
-`TestTheMostPartsGoToATopicOfManyPartitions` and `TestABookmarkThatLacksRoomKeepsTheNewestWitnesses` are its tests.
+| [Keep the newest witnesses that fit](../../experiments/sinks/newest-witnesses.patch) | Built, and taken out again. 64 parts ran on 1,500 partitions. But its own case showed markers passing the loss of a record that had been left out, and a refusal is better than that |
+| **Refuse** | Stays: `TestASinkWhoseTrailsHaveNoRoomIsRefusedBeforeItWrites` |
 
 ## A restart read every trail for every part
 
@@ -64,7 +63,6 @@ Now a run reads only its own, since its sink has read all at the start, and the 
 
 Seconds from a restart to a new checkpoint, with every part in every partition. One run each on `kfake`, on three cores that other tests kept full.
 
-| Parts, partitions | v0.8.0 | Before | After both changes |
+| Parts, partitions | v0.8.0 | Before | After |
 |---|---|---|---|
 | 64, 64 | 0.4 | 55 | 2.7 |
-| 64, 1,500 | 1.8 | Refused | 22 |

@@ -11,25 +11,6 @@ import (
 	"quarry.example/quarry/region"
 )
 
-func TestABookmarkThatLacksRoomKeepsTheNewestWitnesses(t *testing.T) {
-	_, open := topicOfFour(t)
-	to, err := open(0)
-	require.NoError(t, err)
-	for _, partition := range []int32{0, 3, 2, 1, 3} {
-		require.NoError(t, to.commit(t.Context(), []kgo.Record{to.marker(partition, 1)}))
-	}
-	require.NoError(t, to.Sync(t.Context(), 2))
-	held := to.left().or(holding{Through: 1, Began: 5})
-	whole := held.trail()
-	require.Equal(t, whole, holdingOf(held.bookmark(leastBookmarkRoom)).trail())
-
-	room := len(held.bookmark(leastBookmarkRoom)) - 1
-	short := held.bookmark(room)
-	require.LessOrEqual(t, len(short), room)
-	require.Equal(t, holding{Through: 1, Began: 5, Trails: []trail{{{}, whole[1], {}, whole[3]}}}, holdingOf(short))
-	require.Equal(t, holdingOf(short), holdingOf(holdingOf(short).bookmark(room)), "the next run keeps them")
-}
-
 func TestWitnessesThatLieTogetherAreFetchedTogether(t *testing.T) {
 	brokers, open := topicOfFour(t)
 	to, err := open(0)
