@@ -10,6 +10,8 @@
 It has two faults. With five peers, one that has applied the merge no longer votes in the right region, so a live majority can be unable either to freeze or to commit. And in a rolling upgrade, an old follower crashes on such an entry at every start.
 Built, it passed the case in 3 s, and 15 rounds in which one store stays dead among random orders. But it has a third fault, which the patch's own test shows: a merge's entry may come to nothing, and its right region thaw.
 A follower that is behind then refuses that entry until the log is cut past it, and a majority may need that follower. So it trades a merge that waits for a region that stops, and does not ship.
+A [second build](../../experiments/stores/withhold-a-merge.patch) has the leader keep the entry from such a follower until it has applied that, by when it has done nothing or been cut from the log. It passed the case in three runs of three, with the dead store's return, and has no third fault.
+But if the leader dies before the commit, its heir may lead only the left region, and never hear that the last follower is frozen. The patch's failing test shows that state. The fault among five peers stays too, and a leader of v0.8.0 withholds nothing.
 The way that remains is to carry the right region's log in the entry, or a snapshot of it once that is cut.
 
 Dropping the dead peer from both regions first does work: they then merged in 0.3 to 0.4 s, in three runs, and the store got its copy back once it had returned. While it is dead the region is no less safe, and it would need a snapshot under any fix.
