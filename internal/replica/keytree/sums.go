@@ -104,6 +104,9 @@ func (s *Sums) Add(id Leaf, delta Weight) {
 	}
 }
 
+// WarmLeaves fetches some leaves together, for Add.
+func (s *Sums) WarmLeaves(ids []Leaf) { s.nodes.Warm(ids) }
+
 // Size is the part of a Weight that a heartbeat changes.
 type Size struct {
 	Bytes, Keys uint64

@@ -1,8 +1,6 @@
 package sizeindex
 
 import (
-	"slices"
-
 	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/slab"
@@ -126,14 +124,11 @@ func (s *sums) follow(to Pinned) {
 
 // extend takes the build on by some nodes and slots, and reports whether any are left.
 func (s *sums) extend() (more bool) {
-	var nowhere [slab.WarmGroup]regiontree.Place
-	slots := make([]uint32, 0, buildSlots)
-	for ; len(slots) < cap(slots) && s.loaded < s.from.Slots(); s.loaded++ {
-		slots = append(slots, s.loaded)
-	}
+	first := s.loaded
+	s.loaded = min(first+buildSlots, s.from.Slots())
 	s.grow(s.from.State)
-	for group := range slices.Chunk(slots, slab.WarmGroup) {
-		s.reload(s.from.State, group, nowhere[:])
+	for ; first < s.loaded; first += slab.WarmGroup {
+		s.load(first, min(first+slab.WarmGroup, s.loaded))
 	}
 	// Nodes are linked last, so that a leaf climbs the tree once, and not for each of its slots.
 	for end := min(s.linked+buildSlots, s.order.Nodes()); s.linked < end && s.loaded >= s.from.Slots(); s.linked++ {
@@ -141,6 +136,36 @@ func (s *sums) extend() (more bool) {
 		s.unsure.Link(s.linked)
 	}
 	return s.linked < s.order.Nodes() || s.loaded < s.from.Slots()
+}
+
+// load counts a few neighbouring slots for the first time. Only their leaves are scattered.
+func (s *sums) load(first, end uint32) {
+	var (
+		places [slab.WarmGroup]regiontree.Place
+		leaves [slab.WarmGroup]keytree.Leaf
+	)
+	for i := range end - first {
+		size := s.sizes.At(first + i)
+		places[i], size.Bytes, size.Keys = s.from.Load(first + i)
+		leaves[i] = places[i].Leaf
+	}
+	s.order.WarmLeaves(leaves[:end-first])
+	s.reloads += int(end - first)
+	for i := range end - first {
+		size := s.sizes.At(first + i)
+		s.enter(s.from.State, first+i, places[i], places[i].Kind.Weight(size.Bytes, size.Keys))
+	}
+}
+
+// enter counts a slot that counts nowhere.
+func (s *sums) enter(state *regiontree.State, slot uint32, place regiontree.Place, weight keytree.Weight) {
+	s.totalsOf(slot).credit(state, place, weight)
+	s.order.Add(place.Leaf, weight)
+	s.addUnsure(place.Leaf, weight, place.Kind)
+	*s.sizes.kinds.At(slot) = place.Kind
+	if place.Kind == regiontree.UnconfirmedRegion {
+		s.unconfirmed++
+	}
 }
 
 // reload makes a few slots as they are in a state. Until now they have counted in the given places.
@@ -163,21 +188,15 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 		if place == places[i] {
 			leaves[i], deltas[i] = place.Leaf, keytree.Size{Bytes: bytes - held[i].Bytes, Keys: keys - held[i].Keys}
 		} else {
-			was, totals := places[i], s.totalsOf(slot)
-			lost, gained := keytree.Weight{}.Minus(was.Kind.Weight(held[i].Bytes, held[i].Keys)), place.Kind.Weight(bytes, keys)
-			totals.credit(s.from.State, was, lost)
-			totals.credit(state, place, gained)
+			was := places[i]
+			lost := keytree.Weight{}.Minus(was.Kind.Weight(held[i].Bytes, held[i].Keys))
+			s.totalsOf(slot).credit(s.from.State, was, lost)
 			s.order.Add(was.Leaf, lost)
-			s.order.Add(place.Leaf, gained)
 			s.addUnsure(was.Leaf, lost, was.Kind)
-			s.addUnsure(place.Leaf, gained, place.Kind)
-			*s.sizes.kinds.At(slot) = place.Kind
 			if was.Kind == regiontree.UnconfirmedRegion {
 				s.unconfirmed--
 			}
-			if place.Kind == regiontree.UnconfirmedRegion {
-				s.unconfirmed++
-			}
+			s.enter(state, slot, place, place.Kind.Weight(bytes, keys))
 		}
 		*held[i] = keytree.Size{Bytes: bytes, Keys: keys}
 	}
