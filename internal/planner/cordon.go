@@ -32,7 +32,7 @@ func newCordonWait(store uint64, trustMap bool) *cordonWait {
 	return &cordonWait{
 		store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime),
 		heard: map[uint64]time.Time{}, words: map[uint64]int{}, began: map[uint64]int64{}, freshAfter: map[uint64]int64{},
-		unsure: map[uint64]int64{}, repeated: map[uint64]bool{},
+		unsure: map[uint64]int64{}, repeated: map[uint64]bool{}, late: map[uint64]uint64{}, wasLate: map[uint64]bool{},
 	}
 }
 
@@ -48,10 +48,15 @@ type cordonWait struct {
 	heard map[uint64]time.Time
 	words map[uint64]int
 	began map[uint64]int64
-	// noticedAt is a log position from that look. freshAfter has, for each store whose reports have passed that, a time
-	// after which whatever the map has heard from it was sent later.
+	// noticedAt is a log position from that look. freshAfter has, for each store that has since had answers to all its reports
+	// from before that, a time after which whatever the map has heard from it was made later.
 	noticedAt  uint64
 	freshAfter map[uint64]int64
+	// late has each store's LateReports. If that rises, nothing that it has sent so far counts, and once counting it wasLate.
+	late    map[uint64]uint64
+	wasLate map[uint64]bool
+	// counted has the leaders whose heartbeats this look has counted.
+	counted map[uint64]bool
 	// unsure has the last heartbeat that was counted of each leader which does not say what it has on its way. repeated
 	// has those that have been asked for later ones.
 	unsure   map[uint64]int64
@@ -98,6 +103,9 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		_, awaited, err = w.scan(ctx, c, region.Filter{})
 	}
 	if err == nil && awaited == "" {
+		awaited, err = w.awaitedIfLate(ctx, c)
+	}
+	if err == nil && awaited == "" {
 		awaited = w.awaitRepeats()
 	}
 	if err != nil || awaited != "" {
@@ -112,6 +120,15 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		w.readySince = now.Position
 	}
 	return w.awaitedOfMap(ctx, c)
+}
+
+// awaitedIfLate follows the scans, which may have counted a late heartbeat that arrived after the stores were listed.
+func (w *cordonWait) awaitedIfLate(ctx context.Context, c *client.Client) (awaited string, _ error) {
+	stores, err := c.Stores(ctx)
+	if slices.ContainsFunc(stores, func(s client.Store) bool { return w.counted[s.ID] && s.LateReports != w.late[s.ID] }) {
+		awaited = nextHeartbeats
+	}
+	return awaited, err
 }
 
 // awaitRepeats has the heartbeats of unsure leaders count for nothing so far, since they may have waited to be sent.
@@ -163,25 +180,21 @@ func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 			w.words[s.ID]++
 		}
 		w.heard[s.ID] = s.Heard
-		switch {
-		case w.noticedAt == 0 || reportedSince(&s) <= w.noticedAt:
-			// One that had passed may have several links, of which one is late.
-			delete(w.freshAfter, s.ID)
-			delete(w.repeated, s.ID)
-		case w.freshAfter[s.ID] == 0:
+		if w.noticedAt != 0 && s.ReportsAfter > w.noticedAt && w.freshAfter[s.ID] == 0 {
 			w.freshAfter[s.ID] = s.Heard.UnixMilli()
 		}
+		if s.LateReports != w.late[s.ID] {
+			w.late[s.ID], w.began[s.ID], w.wasLate[s.ID] = s.LateReports, s.Heard.UnixMilli(), w.counting
+			delete(w.repeated, s.ID)
+		}
 	}
-	w.roster, w.underWay = newRoster(stores), map[uint64]*client.Order{}
+	w.roster, w.underWay, w.counted = newRoster(stores), map[uint64]*client.Order{}, map[uint64]bool{}
 	for i := range orders {
 		if orders[i].Delivered {
 			w.underWay[orders[i].Region.ID] = &orders[i]
 		}
 	}
 }
-
-// reportedSince returns a position before which a store has sent nothing that is still on its way, or 0 if nothing shows one.
-func reportedSince(s *client.Store) uint64 { return cmp.Or(s.ReportsAfter, s.LastSeen) }
 
 // scan returns whether the store leads a region, and what keeps it from being stopped.
 func (w *cordonWait) scan(ctx context.Context, c *client.Client, filter region.Filter) (leads bool, awaited string, _ error) {
@@ -224,12 +237,13 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 		return "the other peers of its regions to be heard from"
 	}
 	// A peer may reach the replicas and not its leader, which only that leader can tell.
-	if w.counting && reportedSince(w.byID[span.Leader]) != 0 && w.freshAfter[span.Leader] == 0 {
-		return fmt.Sprintf("store %d's earlier heartbeats to arrive, and then %s", span.Leader, nextHeartbeats)
+	if w.counting && w.byID[span.Leader].ReportsAfter != 0 && w.freshAfter[span.Leader] == 0 {
+		return fmt.Sprintf("store %d's earlier heartbeats to arrive", span.Leader)
 	}
 	if !w.counting || span.HeardMillis <= max(w.began[span.Leader], w.freshAfter[span.Leader]) {
-		return nextHeartbeats
+		return w.nextHeartbeatsOf(span.Leader)
 	}
+	w.counted[span.Leader] = true
 	if w.byID[span.Leader].ReportsAfter == 0 {
 		w.unsure[span.Leader] = max(w.unsure[span.Leader], span.HeardMillis)
 	}
@@ -237,6 +251,13 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 		return fmt.Sprintf("order %d, which drops a peer that region %d would need, to end or be cancelled", o.ID, span.ID)
 	}
 	return ""
+}
+
+func (w *cordonWait) nextHeartbeatsOf(leader uint64) string {
+	if w.wasLate[leader] {
+		return fmt.Sprintf("%s, since some from store %d may have been sent before the cordon", nextHeartbeats, leader)
+	}
+	return nextHeartbeats
 }
 
 // hasSpoken needs two words, since the first may have been on its way already.

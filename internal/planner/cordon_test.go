@@ -3,6 +3,7 @@ package planner
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -146,19 +147,33 @@ func TestACordonCountsNoHeartbeatThatHadSeenOnlyEarlierPositions(t *testing.T) {
 		require.NoError(t, err)
 		return awaited
 	}
+	k.awaitNotice()
 	for !w.hasSpoken(2) || !w.hasSpoken(4) {
 		require.NotEmpty(t, lookAfter(before))
 	}
 	for range 3 {
 		require.NotEmpty(t, lookAfter(before))
 	}
-	// A second link is prompt.
-	for range 3 {
+	// A second link is prompt, and has always spoken last.
+	for range 6 {
+		k.announceHavingSeen(before)
 		require.NotEmpty(t, lookAfter(k.position()))
-		require.NotEmpty(t, lookAfter(before))
 	}
 	for lookAfter(k.position()) != "" {
 		require.NoError(t, t.Context().Err())
+	}
+}
+
+// awaitNotice returns once the leader's new heartbeats are no longer late for a cordon.
+func (k *trio) awaitNotice() {
+	late := func() uint64 {
+		stores, err := k.client.Stores(k.Context())
+		require.NoError(k, err)
+		return stores[k.regions[0].Leader-1].LateReports
+	}
+	for before := uint64(math.MaxUint64); before != late(); pause(k.Context(), round) {
+		before = late()
+		k.announceHavingSeen(k.position())
 	}
 }
 
@@ -242,10 +257,9 @@ func TestACordonNeedsTwoHeartbeatsOfALeaderThatMayHaveABacklog(t *testing.T) {
 			require.True(t, err != nil || awaited != "", "the store is said to be ready")
 		}
 	}
-	awaits("store 4's earlier heartbeats")
-	k.announceHavingSeen(k.position())
+	k.awaitNotice()
 	awaits("next heartbeats")
-	require.NoError(t, k.announce(k.regions...))
+	k.announceHavingSeen(k.position())
 	awaits("next heartbeats")
 	k.regions[0].Roles = &region.Roles{Lagging: []uint64{2}}
 	require.NoError(t, k.announce(k.regions...))

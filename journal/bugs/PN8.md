@@ -52,11 +52,15 @@ No number of heartbeats is a proof. This page first said that they carry no time
 
 ## The position that a heartbeat had seen
 
-From version 9 the replicas keep the `seen` of each store's last report, and list it. For a leader that gives no position itself, no heartbeat counts until that has passed the moment at which the cordon began to count, and the count begins again if it falls back.
-Then two are needed, as before. The first was sent in time, and the second was also made in time, since a Reporter's backlog keeps one heartbeat of a region.
+From version 9 the replicas note the position of the third tick after a cordon, which is 2 to 3 s later. They count each store's messages of reports whose `seen` is before that. Whenever a leader's count rises, nothing that it has sent so far counts, and the command reads the counts again after its last scan.
+So every heartbeat that it counts was sent in time, through whichever client or connection. A leader that gives no position still needs two, and the second was also made in time, since a Reporter's backlog keeps one heartbeat of a region. A store with a queue of its own must give `reports_after`.
 
-**Cost.** One more word is stored for each message of reports. A cordon among such leaders waits for up to two more of a leader's messages, of any region. A store that never raises its `seen`, against the API's rule, now holds cordons up, and the command names it.
+| Option | Why not |
+|---|---|
+| List the `seen` of each store's last report | Built first. Of several links, a prompt one could have spoken last at every look, and a case showed that |
+| Keep `seen` for each region | 8 bytes a region, and a write for each heartbeat |
+| Have the command send its cordon again after 2 s, to mark the position | That could undo an uncordon |
 
-**Tests.** `TestACordonCountsNoHeartbeatThatHadSeenOnlyEarlierPositions` and `TestTheListHasWhatAStoresLastReportHadSeen`.
+**Cost.** Two comparisons for each message of reports. A cordon takes up to a second longer, and begins to count again if another begins. A store that never raises its `seen`, against the API's rule, now holds cordons up, and the command names it.
 
-**Still open** for a leader with several links of which only some are late, if a prompt one has spoken last at every look. `go run ./test/known PN8` shows it. Only a position for each region would be a proof, at 8 bytes a region on the path of every heartbeat.
+**Tests.** `TestACordonCountsNoHeartbeatThatHadSeenOnlyEarlierPositions` and `TestAReportIsLateUnlessItHadSeenTheThirdTickAfterACordon`.

@@ -55,8 +55,8 @@ type Store struct {
 	MapCheck *MapCheck
 	// ReportsAfter is a log position since which it has made any reports that are yet to be saved, or 0 if it does not say.
 	ReportsAfter uint64
-	// LastSeen is a log position since which it had sent its last report of a region, or 0 if that is not known.
-	LastSeen uint64
+	// LateReports rises with each of its messages of reports that may have been sent before the latest cordon was 2 s old.
+	LateReports uint64
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
@@ -70,7 +70,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(), Cordoned: s.GetCordoned(), Replicated: s.GetReplicatedFolder(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
 		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
-		MapCheck: check, FindsTenants: s.GetFindsTenants(), ReportsAfter: s.GetReportsAfter(), LastSeen: s.GetLastSeen(),
+		MapCheck: check, FindsTenants: s.GetFindsTenants(), ReportsAfter: s.GetReportsAfter(), LateReports: s.GetLateReports(),
 	}
 }
 

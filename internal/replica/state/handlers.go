@@ -82,6 +82,7 @@ func (m *Machine) tick(s rules.Step, payload []byte) error {
 		m.feeds.NoteClocks(s, doubted != 0, jumped != 0)
 	}
 	m.feeds.Tick(m.timed(s))
+	m.registry.Tick(s)
 	m.surveys.Tick()
 	m.planning.Tick()
 	m.orders.SettleAll()

@@ -50,8 +50,8 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 // hear notes a report of a leader's, and says whether that store is registered.
 func (m *Machine) hear(s rules.Step, leader, seen uint64) bool {
 	registered := m.stores.Hear(s, leader)
-	if registered && s.Version >= rules.Version9 {
-		m.registry.NoteSeen(s, leader, seen)
+	if registered {
+		m.registry.NoteSeen(leader, seen)
 	}
 	return registered
 }

@@ -99,16 +99,28 @@ func TestAStoresNewProcessHasSaidNothingOfItsReports(t *testing.T) {
 	require.Zero(t, l.listed(4).GetReportsAfter())
 }
 
-func TestTheListHasWhatAStoresLastReportHadSeen(t *testing.T) {
+func TestAReportIsLateUnlessItHadSeenTheThirdTickAfterACordon(t *testing.T) {
 	l := newLog(t)
 	r := region.Report{Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}
-	for _, report := range []struct {
-		short        bool
-		seen, listed uint64
-	}{{false, 2, 2}, {true, 3, 3}, {true, 2, 2}, {true, 1 << 40, 1}} {
-		r.Short, r.Seen = report.short, report.seen
+	isLate := func(short bool, seen uint64) bool {
+		before := l.listed(1).GetLateReports()
+		r.Short, r.Seen = short, seen
 		l.announce(r)
 		l.reload()
-		require.Equal(t, report.listed, l.listed(1).GetLastSeen())
+		return l.listed(1).GetLateReports() != before
+	}
+	require.False(t, isLate(false, 1))
+	for range 2 {
+		require.NoError(t, l.message(CordonStore, &quarryv1.CordonStoreRequest{Store: 2}))
+		for range 3 {
+			require.True(t, isLate(true, l.position))
+			l.serve(TickPeriod)
+		}
+		noticed := l.position
+		l.serve(TickPeriod)
+		for _, short := range []bool{false, true} {
+			require.True(t, isLate(short, noticed-1))
+			require.False(t, isLate(short, noticed))
+		}
 	}
 }

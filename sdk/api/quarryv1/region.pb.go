@@ -593,8 +593,8 @@ type Store struct {
 	MapCheck       *MapCheck `protobuf:"bytes,15,opt,name=map_check,json=mapCheck,proto3" json:"map_check,omitempty"`
 	FindsTenants   bool      `protobuf:"varint,17,opt,name=finds_tenants,json=findsTenants,proto3" json:"finds_tenants,omitempty"`
 	ReportsAfter   uint64    `protobuf:"varint,18,opt,name=reports_after,json=reportsAfter,proto3" json:"reports_after,omitempty"`
-	// The `seen` of its last report of a region, or 0 if that is not known.
-	LastSeen uint64 `protobuf:"varint,19,opt,name=last_seen,json=lastSeen,proto3" json:"last_seen,omitempty"`
+	// Rises with each of its messages of reports whose `seen` does not show that it was sent 2 s or more after the latest cordon began.
+	LateReports uint64 `protobuf:"varint,19,opt,name=late_reports,json=lateReports,proto3" json:"late_reports,omitempty"`
 	// It was removed with give_up_keys.
 	GivenUp bool `protobuf:"varint,65,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// It is not removed, and has yet to register since a restore.
@@ -784,9 +784,9 @@ func (x *Store) GetReportsAfter() uint64 {
 	return 0
 }
 
-func (x *Store) GetLastSeen() uint64 {
+func (x *Store) GetLateReports() uint64 {
 	if x != nil {
-		return x.LastSeen
+		return x.LateReports
 	}
 	return 0
 }
@@ -1032,7 +1032,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04kind\">\n" +
 	"\bMapCheck\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1c\n" +
-	"\tdiffering\x18\x02 \x01(\x04R\tdiffering\"\xdb\t\n" +
+	"\tdiffering\x18\x02 \x01(\x04R\tdiffering\"\xe1\t\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -1054,8 +1054,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"swapsPeers\x120\n" +
 	"\tmap_check\x18\x0f \x01(\v2\x13.quarry.v1.MapCheckR\bmapCheck\x12#\n" +
 	"\rfinds_tenants\x18\x11 \x01(\bR\ffindsTenants\x12#\n" +
-	"\rreports_after\x18\x12 \x01(\x04R\freportsAfter\x12\x1b\n" +
-	"\tlast_seen\x18\x13 \x01(\x04R\blastSeen\x12\x19\n" +
+	"\rreports_after\x18\x12 \x01(\x04R\freportsAfter\x12!\n" +
+	"\flate_reports\x18\x13 \x01(\x04R\vlateReports\x12\x19\n" +
 	"\bgiven_up\x18A \x01(\bR\agivenUp\x12\x18\n" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
 	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12\x1a\n" +

@@ -50,7 +50,7 @@ type Founding struct {
 // Refound closes a cluster whose state may be older than what its stores have seen. Every process must register
 // again. The caller has raised the floors and noted the kin, and has yet to tell the feeds.
 func (t *Table) Refound(how Founding) {
-	t.processes = newProcesses()
+	t.processes, t.notice = newProcesses(), notice{}
 	t.forgetful, t.mapForgot = true, true
 	// What the operator has told a cluster that never opened has had no effect.
 	t.gate.acceptsOld, t.gate.expiresFeeds = false, t.gate.expiresFeeds && !t.gate.closed
@@ -72,7 +72,6 @@ func (t *Table) Refound(how Founding) {
 	for _, s := range t.sorted {
 		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{disowns: s.disowns}
 		s.mapCheck, s.reportsAfter = nil, 0
-		s.lastSeen.Store(0)
 		t.await(s)
 	}
 	// A backup that has no store says nothing of them, so the operator's word stands.

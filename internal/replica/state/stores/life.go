@@ -143,5 +143,8 @@ func (t *Table) Cordon(at rules.Step, request *quarryv1.CordonStoreRequest) (*qu
 		s.cordoned = !request.GetCancel()
 		t.announce(at, s)
 	}
+	if err == nil && !request.GetCancel() && at.Version >= rules.Version9 {
+		t.notice.ticksLeft = noticeTicks
+	}
 	return &quarryv1.CordonStoreResponse{}, err
 }

@@ -52,7 +52,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 148, Since: rules.Version8, Save: t.saveChecks, Load: t.loadChecks},
 		{Number: 149, Since: rules.Version8, Save: t.saveUntold, Load: t.loadUntold},
 		{Number: 152, Since: rules.Version9, Save: t.saveReportsAfter, Load: t.loadReportsAfter},
-		{Number: 158, Since: rules.Version9, Save: t.saveLastSeen, Load: t.loadLastSeen},
+		{Number: 158, Since: rules.Version9, Save: t.saveNotice, Load: t.loadNotice},
 	}
 }
 
@@ -171,18 +171,5 @@ func (t *Table) saveReportsAfter() (buf []byte) {
 func (t *Table) loadReportsAfter(d *wire.Decoder) {
 	for _, s := range t.sorted {
 		s.reportsAfter = d.Uint()
-	}
-}
-
-func (t *Table) saveLastSeen() (buf []byte) {
-	for _, s := range t.sorted {
-		buf = wire.AppendUints(buf, s.lastSeen.Load())
-	}
-	return buf
-}
-
-func (t *Table) loadLastSeen(d *wire.Decoder) {
-	for _, s := range t.sorted {
-		s.lastSeen.Store(d.Uint())
 	}
 }

@@ -49,8 +49,9 @@ type Table struct {
 	// untoldUntil is when a store that inherited no expiry last began to, or was removed.
 	untoldUntil region.Timestamp
 	processes
-	gate gate
-	kin  Kin
+	gate   gate
+	kin    Kin
+	notice notice
 
 	counters *counters.Table
 	feeds    *feeds.Table
@@ -76,8 +77,6 @@ type store struct {
 	labelBytes int
 	// heard is the clock when it last registered or reported, and leasedUntil the uptime until which its last report shows it live.
 	heard, leasedUntil atomic.Int64
-	// lastSeen is the position that its last report of a region had seen, from version 9.
-	lastSeen atomic.Uint64
 	// registered is the uptime of the last registration that counted as a sign of life.
 	registered int64
 	// session is its process's, or 0. proven says that this has taken a timestamp with it, so that a fence would stop it.
@@ -108,6 +107,8 @@ type store struct {
 	mapCheck *quarryv1.MapCheck
 	// reportsAfter is from there too, from version 9.
 	reportsAfter uint64
+	// lateReports counts the calls of NoteSeen with a position from before the notice.
+	lateReports atomic.Uint64
 }
 
 // New returns an empty table.
@@ -172,14 +173,6 @@ func (t *Table) Hear(at rules.Step, id uint64) bool {
 	return true
 }
 
-// NoteSeen takes the position that a known store's report of a region had seen.
-func (t *Table) NoteSeen(at rules.Step, id, seen uint64) {
-	if seen >= at.Position {
-		seen = 1 // Only another cluster can have given it.
-	}
-	t.quickly(id).lastSeen.Store(seen)
-}
-
 // Known says whether a store was ever registered.
 func (t *Table) Known(id uint64) bool {
 	return id != 0 && t.likelyIDs[id%likelyStores] == id || t.byID[id] != nil
@@ -220,7 +213,7 @@ func (t *Table) list(s *store) *quarryv1.Store {
 	listed := s.toProto(s.heard.Load())
 	listed.Unowned, listed.SilentMillis, listed.Down, listed.Unaccounted = !s.proven, t.silence(s), t.isDown(s), t.mapForgot
 	listed.SwapsPeers, listed.Awaited, listed.Restored = s.swapsPeers, s.awaited && !s.removed, t.gate.restored
-	listed.MapCheck, listed.FindsTenants, listed.ReportsAfter, listed.LastSeen = s.mapCheck, s.findsTenants, s.reportsAfter, s.lastSeen.Load()
+	listed.MapCheck, listed.FindsTenants, listed.ReportsAfter, listed.LateReports = s.mapCheck, s.findsTenants, s.reportsAfter, s.lateReports.Load()
 	listed.CapacityBytes, listed.AvailableBytes = s.capacity, s.room()
 	// A process that died before its first report leaves a store whose silence still means that it is lost.
 	listed.TakesOrders = s.takesOrders || s.tookOrders && t.silence(s) > wire.TwoStoreReports(t.Count()).Milliseconds()
