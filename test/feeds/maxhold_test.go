@@ -61,7 +61,7 @@ func TestAnIdleSubscriptionIsNamedAndThenLosesItsHistory(t *testing.T) {
 	waitForRetention(c, written)
 	require.True(t, held().HistoryExpired)
 	require.NotContains(t, c.Typed("status"), "The subscription")
-	c.AwaitStatus(`that they need are gone: 1, such as "pin \x60quarry x\x60"`)
+	c.AwaitStatus(`that they need are gone: 1, such as "pin \\x60quarry x\\x60"`)
 	// Until the feed server has read the point, it serves what its log still has.
 	require.Eventually(t, func() bool {
 		feed, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{After: written - 1})

@@ -3,7 +3,6 @@ package regiontree
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"quarry.example/quarry/region"
 )
@@ -12,8 +11,8 @@ import (
 // such a series only once, as one region. Once that is saved it is divided, with no searching or judging. The outcome is
 // that of judging each piece.
 
-// shortestSeries is the fewest pieces that are worth taking together, and worthAGoroutine the fewest that take longer to file than one does to start.
-const shortestSeries, worthAGoroutine = 4, 1024
+// shortestSeries is the fewest pieces that are worth taking together.
+const shortestSeries = 4
 
 // series is some pieces for which one stands, which reaches to the end of them all.
 type series struct {
@@ -206,14 +205,9 @@ func (t *Tree) divide(head *region.Report, followers []region.Report) {
 	for i := range slots {
 		slots[i] = t.records.Reserve()
 	}
-	// Filing takes as long as all the rest, and shares nothing with it.
-	file := sync.OnceFunc(func() { t.fileAll(followers, slots) })
-	if len(followers) >= worthAGoroutine {
-		go file()
-	}
 	prices := t.copyRecord(&model, followers, slots)
 	t.order.Splice(slots, func(i int) []byte { return followers[i].Range.Start })
-	file()
+	t.fileAll(followers, slots)
 	t.tombstones.reported += uint64(len(followers))
 	t.stores.book(head.Leader).holdings += prices
 	t.growth = growth{bytes: prices}
