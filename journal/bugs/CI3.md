@@ -17,3 +17,13 @@ Five more failed at 73a54814, on 32 cores beside 16 busy loops. The same product
 
 That was the test's own race, as a model acting as tester showed by delaying each sync by 0.2 s, in 6 runs of 6. The copy was from before the folder had noted where its member file is, so `recover` found none.
 The test now names the file. The gap behind it, that a missing file passed for one that agrees, is [JO2](JO2.md).
+
+## The majority that answered nothing
+
+In that test a follower restarts and the leader is then cut off, so elections fall just before the last scan. In the seeded simulation, [elections on slow disks](../consensus/slow-disks.md) took up to 7 s with syncs of 0.6 s, and 13 with twice that.
+A leader also handed over to disks that were no quicker, which stopped reads for up to 8 s with no fault at all. Both are mended, and the worst of 40 seeds is now 5 and 7 s. That fits the failure, but its logs are gone, so it is not proved to be the cause.
+
+## The server that stopped answering
+
+Those are the client's words for a connection that it has given up, and do not show that a server hung. The last scan opens new connections under TLS, and has 10 s for a call.
+The test passed four more runs under `-race`, on two cores beside six busy loops and others' work, in 36 to 70 s. **It is still not traced.** The subscribers that had not caught up would fit a starved load worker, which runs the scan too.

@@ -38,3 +38,10 @@ Proposals waited up to 1.4 s while every other stage was quick, so I take it tha
 **What that costs.** A leader that is held by something other than applying no longer yields. On a starved machine the case failed under both rules, twice each, and its follower had applied about 2,000 entries after 20 s, against 3,500 and 4,100 before.
 `restart.json` was not run with the new rule.
 A tester, which is a model, found that no test shows that a surge ends: with that clause removed, the tests pass.
+`TestASurgeEndsWithTheReplayThatBeganIt` now does.
+
+## Why the rest stays
+
+The case's follower runs a quarter of the time, and lacks about 4 s of a saturated leader's work. So it needs up to 16 s of the case's 20 even if the leader stops altogether, and no rule for yielding passes it reliably.
+Only skipping the backlog would: the leader would write a snapshot on request, and the follower would load it in place of entries that it already holds. Raft has no such step, since it ignores a snapshot that the log covers.
+That was not built. It would add a second way for a replica's state to move, past changes of membership, for a follower that would fall behind again as soon as it served.

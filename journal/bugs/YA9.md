@@ -11,3 +11,7 @@
 ## Still open: a second fault that begins as the first ends
 
 `go run ./test/known YA9`. Every voter then sees just what overload shows: slowness that moves with the leadership. Only another handover tells the two apart, and ten minutes is how often an overloaded cluster is made to pay for one.
+
+**No rule passes both the case and the test for overload.** Until a second handover, the case gives every voter the same waits as the full links of `TestSlownessThatComesOfLeadingCostsOneHandover`: whoever leads is far from the others.
+The case wants that handover within 75 s, and the test none in three minutes. With one minute in place of ten, all three of the test's faults had three handovers.
+The case's cluster is idle, so a rule could tell them apart by load. That would pass it, and help no cluster that has any work.
