@@ -22,11 +22,11 @@ come to three quarters of its allowance, and the last quarter is kept for those 
 ## The old limits again
 
 That cost narrowed two stated limits: 6 million regions, and 3 million in a burst. The most that a store may hold is now the price of 6.03 million spans with the report's keys, counted up to 30 bytes.
-With keys of 4 bytes that is three quarters of the allowance, as before, and from 30 on it is eight ninths. At the 164 bytes that the case measured for a region of 16 peers, a full store takes 945 MiB.
+With keys of 4 bytes that is three quarters of the allowance, as before, and from 30 on it is eight ninths. The case, with 16 peers, now ends at 6,032,000 regions and 1,005 MiB.
 
 A fixed eight ninths was not chosen: a store with keys of 4 bytes could then have 7.2 million regions, and 1.14 GiB.
 
-**Left,** by counting. Six million regions that each have over 8 peers, and keys of 30 bytes that share no prefix, take 1.1 GiB. So does a store that fills up with very short keys and then adds longer ones. The first cannot have both
+**Left,** by counting. Six million regions that each have over 8 peers, and keys of 30 bytes that share no prefix, take up to 1.15 GiB. So does a store that fills up with very short keys and then adds longer ones. The first cannot have both
 numbers of the limit: 16 stores out of 65,536 need 32 bytes. Both are within [MA7](MA7.md).
 
 The test is `TestAStoreHoldsSixMillionRegionsOrThreeMillionApartWithinItsAllowance`.

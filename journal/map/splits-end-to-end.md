@@ -36,6 +36,7 @@ a huge page that is fresh from the host takes 2 to 10 ms to touch. By counting, 
 | The client keeps one long split's buffers | Queueing 0.5 to 20 ms, then 0.5 to 1.2. The first split still pays, and the process keeps 7 MiB |
 | From cluster version 9 a part has each border once | 22 entries become 14, and proposing them takes 3.3 ms against 5.3 |
 | A split that is sent again is not copied to be judged | Its last step 16 to 18 ms, then 10. If it has been merged since, 30, then 25 |
+| The span that outdated one piece is tried first for the next | That last case, on starved cores and side by side: 64, 90 and 105 ms, then 29, 52 and 66 |
 
 Reports keep their order by the same rules as before ([JM3](../bugs/JM3.md)), and the buckets are unchanged ([JM2](../bugs/JM2.md)). They charge for bytes of log, so a store gets up to twice as many splits of long keys through.
 

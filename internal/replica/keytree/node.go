@@ -69,6 +69,7 @@ func (t *Tree) store(id uint32, draft *page) {
 	n.block, n.keys, n.private = arena.Alloc(draft.size()), uint16(len(draft.headers)), true
 	t.blocks[n.tier()] = arena.Blocks
 	draft.copyTo(arena.Bytes(n.block))
+	t.writes++
 }
 
 func (t *Tree) releaseBlock(edited *node) {

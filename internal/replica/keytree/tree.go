@@ -55,6 +55,7 @@ type Tree struct {
 	arenas [tiers]*slab.Arena
 	unused [tiers][]uint32
 	table  slab.Versioned[node]
+	writes uint64
 
 	// Working space for changes.
 	draft, half page
@@ -72,6 +73,9 @@ func New(pool *slab.Pool, owner Owner) *Tree {
 	t.root = t.addNode(node{})
 	return t
 }
+
+// Writes rises whenever a key comes or goes.
+func (t *Tree) Writes() uint64 { return t.writes }
 
 // Freeze returns the keys as they are now. They can be read until Reclaim is given a later View.
 func (t *Tree) Freeze() View {

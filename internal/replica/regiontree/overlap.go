@@ -29,6 +29,10 @@ type overlap struct {
 // none it returns 0, and leaves the spans in t.overlap. It visits a few leaves, however wide the range.
 func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 	c, o := &t.cursor, &t.overlap
+	if b := &t.barrier; b.writes == t.order.Writes() && b.keys.Contains(r.Range.Start) && t.records.At(b.slot).version >= r.Epoch.Version {
+		t.visits++
+		return b.slot
+	}
 	if t.listOf(t.near) != nil {
 		t.near = 0
 	}
@@ -38,7 +42,7 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 		t.visits++
 		version, leaf := t.records.At(c.Slot).version, c.Leaf
 		if version >= r.Epoch.Version {
-			return c.Slot
+			return t.noteBarrier()
 		}
 		o.slots, o.highest = append(o.slots, c.Slot), max(o.highest, version)
 		if more := c.Next(); !more || !r.Range.EndsAfter(c.Key) {
@@ -68,6 +72,27 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 		o.innerKeyBytes = t.keyPrice(t.last.Key)
 	}
 	return 0
+}
+
+// barrier is the span that last outdated a piece of a long split. It most likely outdates the next thousands too, each of
+// which is judged three times. It holds until the order is next written.
+type barrier struct {
+	slot   uint32
+	keys   region.Range
+	writes uint64
+}
+
+// noteBarrier returns the slot at the cursor, which it may move.
+func (t *Tree) noteBarrier() uint32 {
+	c, b := &t.cursor, &t.barrier
+	if !t.prepaid {
+		return c.Slot
+	}
+	*b = barrier{c.Slot, region.Range{Start: append(b.keys.Start[:0], c.Key...), End: b.keys.End[:0]}, t.order.Writes()}
+	if c.Next() {
+		b.keys.End = append(b.keys.End, c.Key...)
+	}
+	return b.slot
 }
 
 // surveyInside stands in for survey, if it succeeds. It is for a report that starts in slot, whose span reaches as far as

@@ -81,6 +81,7 @@ type Tree struct {
 	members    members
 	cursor     keytree.Cursor
 	overlap    overlap
+	barrier    barrier
 	growth     growth
 	last       keytree.Cursor
 	swept      keytree.Cursor

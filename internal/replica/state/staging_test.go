@@ -139,6 +139,29 @@ func TestPartsThatAreReadAheadGiveTheMapOfWholeSplits(t *testing.T) {
 	}
 }
 
+// The pieces lie over newer regions and older ones in turn. The last region to outdate one then loses keys, and a report comes for those.
+func TestALateSplitInPartsIsAnsweredAsAWholeOneIs(t *testing.T) {
+	whole, parted := newLog(t), newLog(t)
+	pieces := divided(report(1, "a", "m"), 60, 10, 0)
+	over := func(id uint64, from, to int, version uint64) region.Report {
+		r := report(id, string(pieces[from].Range.Start), string(pieces[to].Range.Start))
+		r.Epoch.Version = version
+		return r
+	}
+	for _, newer := range [][]region.Report{{over(100, 5, 15, 9), over(101, 15, 20, 9), over(102, 30, 59, 9)}, {over(103, 40, 58, 10)}} {
+		for _, r := range newer {
+			whole.announce(r)
+			parted.announce(r)
+		}
+		between, _ := encode([]region.Report{over(200, 55, 56, 3)})
+		require.Equal(t, whole.command(Reports, between).Body, parted.command(Reports, between).Body)
+		got := parted.command(SplitPart, inParts(1, pieces, len(pieces))[0])
+		body, _ := encode(pieces)
+		require.Equal(t, whole.command(Reports, body).Body, got.Body)
+		require.Equal(t, whole.snapshot(), parted.snapshot())
+	}
+}
+
 func TestASplitThatLacksAPartChangesNothing(t *testing.T) {
 	whole := report(1, "a", "m")
 	parts, others := inParts(7, divided(whole, 30, 10, 0), 10), inParts(8, divided(whole, 30, 100, 0), 10)
