@@ -31,7 +31,7 @@ a huge page that is fresh from the host takes 2 to 10 ms to touch. By counting, 
 | The leader cuts by bytes, and rewrites only each slice's first report | Cutting 3.4 ms, then 1.5, and no more turns of 22 |
 | Parts are decoded and checked while they are committed | A third of the applying goroutine's time for the split, by the profile |
 | A split's pieces have the last one's memory | Not timed apart. It is 2.6 MB, which each replica keeps |
-| IDs are filed on a second goroutine, and lists of peers are copied as words | The last step 5.5 ms, then 2.7, in the profile of `BenchmarkLongSplit` on busy cores |
+| IDs are filed on a second goroutine, **which was taken out again,** and lists of peers are copied as words | The last step 5.5 ms, then 2.7, in the profile of `BenchmarkLongSplit` on busy cores. About 2 of that was the goroutine |
 | The client neither files nor sorts a long split's pieces | Filing took 1.3 µs a piece where it was seen, and now happens only behind arrears or a late answer |
 | The client keeps one long split's buffers | Queueing 0.5 to 20 ms, then 0.5 to 1.2. The first split still pays, and the process keeps 7 MiB |
 | From cluster version 9 a part has each border once | 22 entries become 14, and proposing them takes 3.3 ms against 5.3 |
@@ -51,9 +51,12 @@ Reports keep their order by the same rules as before ([JM3](../bugs/JM3.md)), an
 Each run drew other splits, and they did not take turns, so this table shows less than the first. In the run with 87, three splits of one region were saved together, and went one after another.
 Three runs of the last build on a machine of its own were all void. With 387, 134 and 16 core-seconds stolen, they had 541 and 1,516 ms; 119 and 42; and 26 and 7.
 
+**Every figure here for "after" has that goroutine.** The tree is a pure state machine, which may start none, and I had not run the test that says so. It is kept as
+[a patch](../../experiments/applying/file-ids-beside.patch). By the profile, the product's last step is about 2 ms longer at 16,000 pieces than these tables say. That was not run again.
+
 ## What stands in the way
 
-**The target is still missed by a split of over about 12,000 pieces.** A piece takes 1.4 µs from end to end, three times the limit, in a dozen passes of which none is over a fifth. They follow one another, since a message is whole.
+**The target is still missed by a split of over about 12,000 pieces.** A piece takes 1.5 µs from end to end, three times the limit, in a dozen passes of which none is over a fifth. They follow one another, since a message is whole.
 
 | Not built | Why |
 |---|---|

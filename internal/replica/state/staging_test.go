@@ -112,7 +112,7 @@ func TestASplitInPartsIsAnsweredAndSavedAsAWholeOneIs(t *testing.T) {
 	}
 }
 
-// The parts are long enough to be read ahead, and the series to be filed beside its keys. Each split has the memory of the last.
+// The parts are long enough to be read ahead. Each split has the memory of the last.
 func TestPartsThatAreReadAheadGiveTheMapOfWholeSplits(t *testing.T) {
 	whole, parted := newLog(t), newLog(t)
 	for round, count := range []int{3000, 1500, 4000} {
