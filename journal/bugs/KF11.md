@@ -24,6 +24,16 @@ Only a new obligation could tell them apart: to keep history until reads end. A 
 
 Nothing was built on a second look. In the case, every read begins after its keys were released, so no feed server could trust any of them. Having `Release` wait a while for reads would stall the node's own log, and only move the edge.
 
+## Moves without a read
+
+The cure that keeps suggesting itself is to read no history after a handover. A server that had the giver's stream until it left, and the taker's since it offered, seems to lack nothing. That would end this bug, [WF4](WF4.md), and most of [KF31](KF31.md).
+It was worked out on paper, and not built, because it loses changes with stores that keep every obligation.
+
+1. A taker adopts, commits, and restarts. It adopts again with the `Handover` that it had saved. Its new stream lacks those commits.
+2. A replicated group saves the handover in its log. One member adopts and commits, unheard by the server, and dies. The next adopts with the same proof.
+
+Only `History` has those changes. A store would have to promise that a proof is adopted once, and today a proof that is used twice costs nothing.
+
 ## The starved tests
 
 These ran under `-race`, unchanged, after the fix. None failed for want of a resolved timestamp.

@@ -15,4 +15,4 @@
 **Test.** `TestAnOfferDoesNotQueueBehindWatchedRangesThatHaveHungForAWhile`.
 
 **Why it stays.** What the hung reads hold is places in the store, and nothing can take a call of `Storage` back. Reading a scan's other parts side by side after a slow one was weighed, and not built: those would hang too, in the same places.
-While a store is promised a bound on its calls, finding one healthy region among N hung ones takes time in proportion to N.
+While a store is promised a bound on its calls, finding one healthy region among N hung ones takes time in proportion to N. A move that [needs no read](KF11.md#moves-without-a-read) would end it, but can lose changes.

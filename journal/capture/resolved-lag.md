@@ -26,7 +26,7 @@ The pump had eight servers on 16 cores, and all else on 8, of a shared machine. 
 A narrow range waits for fewer stores than a server does. Sealing the log takes under a millisecond, and merging about 7.
 
 **The limit** is the tick's 100 ms, since some store is always about to tick, and a round of 37: about 140 ms. A write that stays open for longer than a tick adds the difference.
-So a calm second is within 1.3 times of it. The rest is the relay's beat and the seal's. Three things stood out.
+So a calm second is within 1.3 times of it. The rest is the relay's beat and the seal's. Two things stood out.
 
 ## A tick that stopped short stood until the next
 
@@ -40,11 +40,6 @@ A feed server counts a store's ticks to tell when a rival has been silent, so be
 | Announce the few oldest writes, and stop at the next | 2.4% of the writes would be announced, for about a quarter of a core |
 | Tick twice as often | Twice the timestamps and packets, for idle stores too |
 
-## A heavy feed left its proxy late
-
-A subscriber to every key [hears one server](../delivery/wide-crowds.md) until it has been sent 32 MiB. It noticed that at its next review, and saw its probes' answers at the one after, 200 ms each.
-It fell behind meanwhile, and then got all that again. It now does both at once.
-
 ## The worst second was the subscribers' own process
 
 In every run it was the load's first, in which the writes go from none to a million a second. The servers were on time, and the narrow subscribers read late.
@@ -56,9 +51,23 @@ That is the pump's doing, so `-warm` now gives that process its memory first. Th
 | v0.7.0 | 599 | 271 |
 | c41831a5 | 487 to 621, in five runs | 263; 317 |
 
-**So v0.7.0's servers were no better here.**
+**So v0.7.0's servers were no better here.** These are on 32 quiet cores, in turn, with seeds 91411 to 91413. The pump's writes leave no tick short, so no change that ships should show, and none does.
+
+| The worst second's lag, ms | c41831a5 | With this release's changes to feeds, and the last patch below |
+|---|---|---|
+| As before, 2 s | 2,055; 305; 369 | 427; 275; 467 |
+| With `-warm`, 7 s | 2,162; 232; 173 | 247; 211; 260 |
+| The servers' cores in those | 15.2; 13.1; 12.9 | 13.6; 12.3; 12.7 |
+
+The first pair of runs was the machine's first work, and was not traced. **The aim of 300 is met only with `-warm`,** and that changes the pump, not the servers.
 
 | Tried | Result |
 |---|---|
 | [Connections share their read buffers](../../experiments/ingest/shared-read-buffers.patch), which were half of that growth | 1,190, 988 and 1,158 ms, against 1,068, 906 and 759, on a busier machine. A reader that waits for the collector keeps its 256 KiB, so the heap doubled |
 | Early rounds stop within 15 ms of a surge, and not 250 | 618 and 809 ms against 621 and 521, and warm 307 and 420 against 263 and 317. Dropped |
+| [A feed that becomes heavy leaves its proxy at once](../../experiments/ingest/heavy-feeds-leave-at-once.patch), and not after two reviews of 200 ms | The table of hops seemed to ask for it. But once warm, such subscribers' first second had a delivery p99 of 213, 133 and 139 ms, against 163, 143 and 142, and as many repeats. Taken out again |
+
+## What stands in the way
+
+The servers take 13 cores for a million writes, and [no part is over a quarter of that](ingest.md#a-million-writes-a-second). A surge from nothing also has each touch 370 MiB of new memory in 3 s.
+On one machine the simulator cannot make a million writes a second, so a whole `ingest`, with its open writes, still needs a fleet. So does KN18: nothing here shows what subscribers to every key do on a real network.

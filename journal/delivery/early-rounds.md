@@ -71,3 +71,32 @@ For 12 s on 32 quiet cores, in turn with v0.7.0's servers, on seeds 8801 to 8803
 | Feed servers' cores | 1.5; 1.5; 1.7 | 2.8; 3.1; 2.8 |
 | 3,000 subscribers: delivery p99, ms | 86.0; 87.6; 85.5 | 31.4; 31.1; 31.2 |
 | Feed servers' cores | 2.3; 2.5; 2.4 | 4.1; 4.2; 4.3 |
+
+## Only for those that have changes
+
+An early round woke every sender. One with narrow ranges usually had nothing, but its resolved timestamp had risen, so it wrote that. In one profile a server made 25,000 writes a second for 5,000 changes, and the subscribers paid as much again to read them.
+The round's starter now looks for each sender's ranges in the blocks since its group's last round, and wakes only those that have some. A sender with a proxy, or with over 16 subscriptions, is always woken.
+
+This is `bench/badday/hot-writes.json` for 8 s on 32 quiet cores, in turn, with seeds 91411 to 91413. All runs were void, since the load fills the machine. The second build also has the other changes to feeds of its day, of which only [the second tick](../capture/resolved-lag.md) acts here.
+
+| | c41831a5 | Now |
+|---|---|---|
+| Feed servers' cores | 5.0; 5.0; 5.1 | 4.5; 4.5; 4.4 |
+| Routers' and subscribers' cores | 10.8; 10.6; 10.5 | 9.7; 9.7; 9.7 |
+| Heartbeat p99, ms | 25; 26; 54 | 16; 15; 27 |
+| Narrow subscribers' delivery p99, ms | 111; 332; 189 | 100; 131; 137 |
+| Core-seconds stolen | 0.2; 0.1; 8.1 | 0.2; 0.1; 0.3 |
+
+**It costs** an idle subscriber in a crowd up to 45 ms of resolved lag, since that now comes with the usual round, as in v0.7.0.
+
+**It does nothing for `rated`,** where every subscriber is sent every change. In a profile of one server with 1,500 of them, on four shared cores:
+
+| Of the server's time | |
+|---|---|
+| Writing to sockets, which on loopback includes receiving | 40% |
+| Waking the sender and choosing among its channels, of which a third was for the lock of the one that its group shared. Each now has its own | 12% |
+| Reading the log, half of it for the lock | 11% |
+| Asking TCP about the path | 5% |
+
+So the 4.2 cores are the price of 107,000 messages a second, where v0.7.0 sent 40,000 and delivered in 86 ms. At best a quarter of it could go, and only longer rounds would save more.
+They were left as they are: under `rated`, heartbeats are no later than with v0.7.0's servers, and a server whose timers are late already makes fewer.

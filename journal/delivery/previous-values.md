@@ -55,6 +55,30 @@ In one run, 100 such subscribers to 1,000 writes a second took two cores of the 
 
 Three runs of 40 s with kills, pauses and cuts of stores, feed servers and the leader, open writes and values of up to 3 MB checked 738,000 previous values, and none was wrong.
 
+## A backlog
+
+A backlog of 200,000 changes took 1.5 to 3.9 s with previous values, and 0.06 to 0.3 without. The profile showed scans, not reads: each costs the two sides about 80 µs, however few keys it has, and each round makes two for every store.
+A hosted stream asked about 256 KiB at a time, which over 600 stores is about one change for each scan. The Go client's rounds had 14.
+
+- A hosted stream now takes more from [the memory for long values](waiting-holds-nothing.md) while that is free, up to the Go client's 8 MiB. It waits for none, and gives it back with the batch.
+- A round may be four times as long, shared out among the questions under way, so a crowd has the memory that it had.
+
+These are two runs each of `bench/calls`' backlog on 600 stores and 60,000 regions, on 13 cores of a shared machine. Only the second change acts on the Go client.
+
+| | Before, s | Now | Core-seconds of the feed server, before | Now | Of the stores and the reader, before | Now |
+|---|---|---|---|---|---|---|
+| Go client | 1.62; 1.35 | 1.20; 1.18 | 3.4; 2.7 | 2.0; 2.0 | 4.3; 4.4 | 3.0; 3.6 |
+| gRPC | 3.13; 3.16 | 1.28; 1.38 | 9.2; 9.1 | 2.6; 2.9 | 8.5; 8.7 | 3.6; 3.9 |
+| HTTP | 3.50; 3.51 | 1.25; 1.18 | 9.1; 9.2 | 2.4; 2.3 | 8.7; 8.7 | 3.3; 3.0 |
+
+**It is still four to twenty times a plain backlog.** The reads themselves take the stores 1 core-second, which real ones would share. About 0.5 s is on one goroutine at a time: gathering, sorting, planning and answering, with one question under way.
+So the limit of this design is about 0.5 s, and of two questions at once about 0.3. A stalled consumer can now hold 16 MiB of that memory, and others' long values then go through the disk sooner.
+
+| Not built | Why |
+|---|---|
+| Take a value from the key's earlier change in the same batch | A repeat can come without the changes that followed it, so neighbours in a batch need not be neighbours in the key's history |
+| One scan with a timestamp for each key | It halves the scans, which are now the lesser part, and the two would have to stay for older stores |
+
 ## What it costs
 
 - A store must tick past a change before it is asked, which is most of the delay.

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -26,21 +25,6 @@ func (w *weight) leak(size int, now time.Time) bool {
 	w.bytes, w.at = min(max(w.bytes-int(min(now.Sub(w.at).Seconds()/draining.Seconds(), 1)*float64(size)), 0), size), now
 	w.heavy = w.bytes == size || was && w.bytes > 0
 	return w.heavy && !was
-}
-
-func (f *Feed) heavyBytes() int { return cmp.Or(f.config.HeavyBytes, heavyBytes) }
-
-// isOutgrowing reports whether a feed that one server gathers has filled its bucket, or has had the answers that it needs to leave.
-// It falls further behind until it has, and gets all that again, so neither waits for the next review.
-func (f *Feed) isOutgrowing() bool {
-	if !f.pieces[0].gathers {
-		return false
-	}
-	if !f.weight.heavy {
-		return f.weight.bytes >= f.heavyBytes()
-	}
-	resolved, _, _ := f.homing.probes.answer()
-	return resolved != 0 && f.inParts == nil
 }
 
 // choose is cover, but may give all the keys to one server that captures some of them. A server's own feeds never do.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -16,14 +17,14 @@ import (
 // review does whatever is due besides reading.
 func (f *Feed) review(now time.Time) {
 	racing := func(p *piece) bool { return p.race != nil && p.race.running }
-	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) && !f.isOutgrowing() {
+	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) {
 		return
 	}
 	if now.Sub(f.reviewAt) > reviewEvery/2 {
 		f.busyAt = now
 	}
 	f.reviewAt = now.Add(reviewEvery)
-	if f.weight.leak(f.heavyBytes(), now) {
+	if f.weight.leak(cmp.Or(f.config.HeavyBytes, heavyBytes), now) {
 		f.homing.probes.close()
 		f.homing.due = now
 	}

@@ -182,26 +182,6 @@ func TestAFeedWithABacklogWaitsForAServerThatIsOnlyALittleLater(t *testing.T) {
 	}
 }
 
-func TestAFeedThatBecomesHeavyWaitsForNoReview(t *testing.T) {
-	c, d := &congested{now: time.Now()}, new(Directory)
-	d.Update(listing(1, true, "", "b", "c", "d", ""))
-	f := New(Config{After: c.ago(time.Second), Directory: d, Network: prompt{c}, HeavyBytes: 100}, c.now)
-	require.True(t, f.pieces[0].gathers)
-	for began := c.now; f.pieces[0].gathers; {
-		c.now = c.now.Add(time.Millisecond)
-		_, _, err := f.Read(c.now)
-		require.NoError(t, err)
-		require.Less(t, c.now.Sub(began), reviewEvery/10)
-	}
-}
-
-// prompt answers every probe at once.
-type prompt struct{ *congested }
-
-func (p prompt) Probe(string, *quarryv1.SubscribeRequest) Probe {
-	return answer{resolved: p.ago(0)}
-}
-
 func TestAHeavyFeedGoesToTheShardsThoughAllAreLate(t *testing.T) {
 	c := &congested{lag: 10 * time.Second, serverLag: 5 * time.Second, rivalLag: 5 * time.Second, noPass: ErrNoPass}
 	require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
