@@ -1,5 +1,5 @@
-// Package regiontree is the authoritative region map, as a pure state machine: it has no clock
-// or I/O, leaves no goroutine at work, and the same log gives the same map on every replica.
+// Package regiontree is the authoritative region map, as a pure state machine: it has no clock,
+// goroutine or I/O, and the same log gives the same map on every replica.
 //
 // The map is a sequence of spans, regions and gaps, that covers every key once. For any one key
 // the version only rises, short of a Reset, and from that the rules in judge.go follow.
