@@ -28,3 +28,5 @@ The p99 includes the crowd's own use of those cores, and was not measured apart 
 **Tests.** `TestARefusalPaysForTheBodyThatItCausesToBeRead`, `TestABodyOfManyShortQueriesPaysForEachBeforeItIsDecoded` and `TestARequestThatHasBeenDecodedIsNotRefusedItsAnswer`.
 
 **Cost.** A 429 can take a second to come. Large lookups over HTTP get fewer answers from a replica's share, since they pay what they cost.
+
+**Measured apart** from the crowd's own cores, the same crowd left heartbeats at [8 ms](../requests/http-answers.md#a-crowd).

@@ -28,3 +28,7 @@ A third run with it did not finish in 100 s, for a reason not found. That build 
 **Case.** None. What is left is the real time that handshakes take on a full machine, with no order of events to assert.
 
 **Measured again** at v0.8.0, in one void run of 20 s on 32 cores, with 1 core-second stolen: the windows had 15 and 12 ms, and the first second 23, in which the stores were 8 late. No limit was missed, but the aim of 12 was.
+
+**Whose it is.** One run of 5 s with profiles, on 24 cores of a shared machine, had 83 ms in its first second, in which the simulator's stores were 67 late. The next four had 9 to 13. Inside the leader the whole run's p99 was 5.0.
+Handshakes took 2.4 core-seconds in the three processes of subscribers, 0.7 to 0.8 in a replica, and none in a store's host. The first second of `crowd`, which starts the same subscribers without TLS, has stores 15 to 34 late.
+So what is left is the simulator's stores waiting for a core while its 3,000 subscribers start. Nothing was changed. A sixth of a handshake is reading the three files anew, which is what makes a renewal count at once.
