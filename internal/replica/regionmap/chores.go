@@ -11,7 +11,7 @@ const (
 	followBytes = 1 << 20
 	// maxKeptBytes is the most that is kept for readers of earlier positions, after an entry. It is about three million reports.
 	maxKeptBytes = 256 << 20
-	// readerPoll is how often the map looks for a reader to finish, in the rare cases that it must.
+	// readerPoll is how often the map looks for a reader or an entry to finish, in the rare cases that it must.
 	readerPoll = 100 * time.Microsecond
 	// keptForNext is the least time for which a snapshot's memory waits for the next. Under load that comes sooner.
 	keptForNext = time.Minute
@@ -46,14 +46,21 @@ func (m *Map) freeSnapshotMemory() {
 }
 
 // sweep takes one short hold to clear away what wide reports have detached, and reports whether there was anything.
-func (m *Map) sweep() (swept bool) {
-	if m.Read(func(r *Reader) { swept = r.state.Sweeping }); swept {
-		m.mu.Lock()
+//
+// It never queues for the lock, or entries would take turns with it one by one, and each wait for a thread to wake. They sweep
+// by themselves what they must.
+func (m *Map) sweep() (sweeping bool) {
+	m.Read(func(r *Reader) { sweeping = r.state.Sweeping })
+	switch {
+	case !sweeping:
+	case m.mu.TryLock():
 		m.publishAndUnlock(m.tree.Sweep())
 		// An entry that is waiting goes next.
 		runtime.Gosched()
+	default:
+		time.Sleep(readerPoll)
 	}
-	return swept
+	return sweeping
 }
 
 // boundKept waits for the readers of old states, if one has had no processor for so long that too much is kept for it.

@@ -158,3 +158,13 @@ func TestDepartedIDsIncludeThoseYetToBeSwept(t *testing.T) {
 	require.True(t, r.tree.Sweeping())
 	require.Len(t, r.DepartedAbove(0), grid.Regions-2)
 }
+
+func TestASweepDoesNotQueueBehindAnEntry(t *testing.T) {
+	r := newReplica(t)
+	evictAllButTheEnds(r, regionmodel.Grid{Regions: 20_000})
+	r.Apply(r.position+1, 0, func(w *Writer) {
+		visits := w.Visits()
+		require.True(t, r.sweep(), "there is more to do")
+		require.Equal(t, visits, w.Visits())
+	})
+}
