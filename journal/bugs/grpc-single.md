@@ -21,3 +21,17 @@ nothing: 60.7, 40.2 and 54.3 ms against 37.1, 41.5 and 37.4. The host was busy, 
 The Go client shares messages among heartbeats, and a store on plain gRPC can too.
 
 **Case.** None for this, which the README lists as KF26. No client waits for another's work in particular: the cores are full, which only a clock shows.
+
+## Since answers are encoded by hand
+
+These are valid runs of 10 and 12 s on 24 cores of a shared machine (Intel Xeon), with the logs in memory. The later builds also have other changes to the write path.
+
+| Build | Worst window, ms | Seconds with a collection | The leader's cores |
+|---|---|---|---|
+| v0.8.0 | 15.2 | 15 to 24 | 5.8 |
+| Two later builds | 13.6, 12.9 | 13 to 20 | 5.4, 5.2 |
+
+**That machine does not show the 35,** so it is not shown to be gone. Of the median's 4.6 ms, 0.4 are inside the leader's write path, and most of the rest is the pause between two reads of a connection.
+A message costs four goroutines' wake-ups, of which three are gRPC's own or come with its stream. A collection takes 10 to 13 ms every 2 s, and a third of the garbage is gRPC's frames.
+
+**Not built.** Writing answers from the goroutine that applies them would save one wake-up, about a tenth of the leader's time by its profile, but gRPC's write waits for a client that does not read.
