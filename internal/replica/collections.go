@@ -78,6 +78,7 @@ func (h heap) crowded() bool { return h.goroutines > crowdGoroutines }
 //
 // One that Go starts must end by its goal, so every goroutine that allocates is made to help, and among a crowd's the reports
 // wait tens of milliseconds. So a crowded leader sets a far goal, and starts each itself, while readers give way.
+// See journal/requests/crowd-causes.md.
 func (h heap) plan(mapBytes uint64, leads bool) (percent int, due bool) {
 	percent = gcPercentFor(mapBytes, h.live)
 	switch {

@@ -62,3 +62,9 @@ The machine is also full: the simulator's stores are 5 to 8 ms late. Next I woul
 On 16 cores, one run had 46 ms against 57.
 
 By a tester's reading, a large map's leader gets the 60% too, once its live heap passes a fifth of the map's memory. That was not run.
+
+## Since then
+
+[crowd-causes.md](../requests/crowd-causes.md) finds five causes, and has their fixes. The worst window is now 38, 30 and 28 ms, against 48, 50 and 50, all void. **It is still open.**
+
+**Tests.** `TestReportsThatSearchTheMapGetFewerTurnsAndLessOfTheLog`, `TestOutdatedReportsAreAnsweredWithoutGarbageForEach`, `TestOnlyACrowdedLeaderStartsItsCollectionsAndLongBeforeTheGoal`, `TestReadersGiveWayDuringACollectionThoughNothingQueuesYet` and `TestASweepDoesNotQueueBehindAnEntry`.
