@@ -23,7 +23,7 @@ So 8 is the limit here, and no reader was the cause by itself. Earlier remedies 
 | The leader took a crowd's heap for one of tombstones, and allowed it 25% of garbage | Go's trace had a collection of 180 ms every 0.6 s | A heap with 10,000 goroutines is never taken for that | One every 1.2 s |
 | A wide outdated report takes 5 to 10 µs, and was priced at 0.7 | Applying was 65% busy, and 15% without the sick stores | The tree counts the spans that a batch visits. For 10 s its store's reports cost as much more as that showed, in its rate and in the log's window | That store's reports fell from 97,000 a second to 21,000, and applying to about 30% |
 | Answering such a report over gRPC took six allocations | A fifth of the leader's garbage | `writing/responses.go` encodes by hand | With the last, a collection every 1.6 s. With both, the seconds after the eviction had 8 to 18 with no feeds |
-| Every entry swept 256 evicted regions, at 1 µs each | 2,500 entries a second came to 65% of the applier | Cluster version 9 pays for a sweep by the clock | With 32 an entry in its place, the longest wait to be applied fell from 156 to 44 |
+| Every entry swept 256 evicted regions, at 1 µs each | 2,500 entries a second came to 65% of the applier | [Cluster version 9 pays for a sweep by the clock](../map/evicting-and-loading.md) | With 32 an entry in its place, the longest wait to be applied fell from 156 to 44, in the run in which readers did not give way |
 | A collection that Go starts must end by its goal, so whoever allocates must help, the reports' goroutines too | Seconds with one had 29, and others 13 | A crowded leader sets a far goal and starts each itself. Readers pay eightfold meanwhile | 18.5: see below |
 
 The price of a span was 4 units at first, and is 10. At 4 a trace still had the applier searching for 30 ms on end, since two slices fitted the window and six the store's burst.
