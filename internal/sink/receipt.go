@@ -42,7 +42,8 @@ func (r *Receipt) Confirm(ctx context.Context, c *client.Client, name string) er
 		return err
 	}
 	renewal := named.Renewal(r.Token, r.Checkpoint)
-	renewal.ContentsConsumed = true
+	// The replicas know a lost cluster's receipt by its token.
+	renewal.ContentsConsumed, renewal.ClusterID = true, c.ClusterID()
 	_, err = c.RenewSubscription(ctx, renewal)
 	return err
 }

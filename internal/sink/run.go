@@ -85,6 +85,7 @@ func (s *run) send(life context.Context, options client.SubscribeOptions) error 
 	s.feeds.Add(1)
 	defer s.feeds.Add(-1)
 	saved := s.aimedHere(s.listed.Renewal(feed.FencingToken(), feed.After()))
+	saved.ClusterID = s.Client.ClusterID()
 	waiting := newQueue()
 	group.Go(func() error { return waiting.fill(feed) })
 	group.Go(func() error { return s.drain(ctx, waiting, saved) })

@@ -126,7 +126,9 @@ func (s *Sink) move(ctx context.Context, now client.NamedSubscription, token uin
 	if moves, err := s.mustMove(now); !moves {
 		return now, err
 	}
-	return s.Client.RenewSubscription(ctx, s.aimedHere(now.Renewal(token, s.After)))
+	moved := s.aimedHere(now.Renewal(token, s.After))
+	moved.ClusterID = s.Client.ClusterID() // checkAfter has passed it.
+	return s.Client.RenewSubscription(ctx, moved)
 }
 
 // resume takes the subscription over, if it still is as it was read. That binds it to this destination, unless After is yet to move it.

@@ -15,12 +15,16 @@
 | Give no resolved timestamp until the feed has passed the checkpoint | A whole backlog would come before the contents' end |
 | Have the replicas note that the end was handed out | Its subscriber may have died before it had stored anything |
 | Refuse an `After` that is the checkpoint, where a change has the next timestamp | Stops for good a program that always gives its checkpoint, and died anywhere in the contents. That is far likelier than dying between the two batches |
-| Refuse it only once the replicas have noted that the end was handed out | Not built. It would give no wrong answer, but needs a new field in the log, and turns a repeat of what the subscriber already has into a stop |
+| **Refuse it only once the replicas have noted that the end was handed out** | Ships, for the case below |
 | End the contents one timestamp earlier | They would not stand at that timestamp if a change has the checkpoint's own, as one does after `--after` a commit |
 | Open the feed again after that end | It would have to reset the filter of repeats, the sorter and the previous values |
 
 **Cost.** Once for each such subscription, the contents' end waits for the history up to the next resolved timestamp, which is read twice. Over gRPC a subscriber still says `contents_consumed`.
 
-**What is left.** A change has the very next timestamp, and the subscriber ends between those two batches. No number then lies between the contents and that change, so its request is the same as that of one which has had nothing. Repeats are the safe answer. Until the cluster version has risen, they also follow a saved end in that case, as in v0.8.0 (GD2). `go run ./test/known NU7` shows it.
+**If a change has the very next timestamp,** no number lies between the contents and that change. A subscriber that ends between those two batches then asks the same as one that has had nothing.
+So the client first saves `contents_end` as the checkpoint, to say that it is about to give that end. Until the end is confirmed, that timestamp as `After` is refused, with the step for each meaning.
+It costs one save, and a program that always gives its checkpoint is refused too if it died between that end and its confirmation.
 
-**Tests.** `TestContentsDoNotFollowAnEndThatWasNeverSaved` and `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents`.
+**What is left.** A worker still gets its part's contents again in that case: a part has no such field, and one for the whole subscription would refuse the workers of parts that do owe them. So does anyone until the cluster version has risen, even after a saved end, as in v0.8.0 (GD2). `go run ./test/known NU7` shows it.
+
+**Tests.** `TestContentsDoNotFollowAnEndThatWasNeverSaved`, `TestAStartThatMayBeTheEndOfTheContentsIsRefused` and `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents`.

@@ -99,6 +99,9 @@ type Client struct {
 	reporter    atomic.Pointer[Reporter]
 	feedServers feedServers
 	given       given
+	// fed has each open named feed, by its token. unambiguous is the cluster's ID, once that is known to repeat no lost one's timestamps.
+	fed         sync.Map
+	unambiguous atomic.Uint64
 	roll        keptRoll
 	revocations *revocationWatch
 	// answered has the last survey that each store has answered through this client.

@@ -56,7 +56,7 @@ type NamedSubscription struct {
 	// Checkpoint says that every change at or before it has been consumed. Only a restore
 	// lowers it. Zero means now when creating, and no change when renewing.
 	Checkpoint region.Timestamp
-	// ClusterID is for creating it with a Checkpoint, and is as in SubscribeOptions.
+	// ClusterID goes with a Checkpoint, and is as in SubscribeOptions. A save needs none while this client has a feed under its FencingToken.
 	ClusterID uint64
 	// TTL is how long the cluster may serve without a save before the subscription expires: a second
 	// or more. Zero means a day when creating, and no change when renewing.
@@ -102,7 +102,8 @@ type NamedSubscription struct {
 	// WorkersHeard is the cluster's uptime when one of them last renewed its lease. One that has died is listed until that is over.
 	WorkersHeard time.Duration
 
-	contentsEnd region.Timestamp
+	// contentsEnd is set in answers, and endsContents in a save that announces it.
+	contentsEnd, endsContents region.Timestamp
 	// anothers is the Destination of an answer whose request did not give it, if it has a Format, as a sink's has.
 	anothers uint64
 }
@@ -174,6 +175,9 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	if s.TTL != 0 && s.TTL.Milliseconds() == 0 {
 		return NamedSubscription{}, refusal.Invalid.Because("a subscription's TTL is at least a second, not %v", s.TTL)
 	}
+	if err := c.checkSaved(ctx, s); err != nil {
+		return NamedSubscription{}, err
+	}
 	if len(s.Ranges) > 0 {
 		var err error
 		s.Range, s.Ranges, err = tidyRanges(s.Range, s.Ranges)
@@ -188,7 +192,7 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents, Destination: s.Destination,
-		PreviousValues: s.PreviousValues, Format: s.Format, Id: s.ID, Bookmark: s.Bookmark,
+		PreviousValues: s.PreviousValues, Format: s.Format, Id: s.ID, Bookmark: s.Bookmark, ContentsEnd: uint64(s.endsContents),
 	}
 	request.ContentsConsumed, request.ClusterId = s.ContentsConsumed, cmp.Or(s.ClusterID, c.config.ClusterID)
 	if s.FencingToken == 0 && !request.GetMustExist() {

@@ -46,6 +46,26 @@ func (s *Subscription) pastContents(read func() (Batch, error)) (Batch, error) {
 	return batch, err
 }
 
+// announceEnd tells the replicas that the checkpoint itself is about to end the contents.
+func (s *Subscription) announceEnd() error {
+	if s.named == nil || !s.named.lone {
+		return nil
+	}
+	renewal := s.named.saved.Renewal(s.named.saved.FencingToken, 0)
+	renewal.endsContents = s.options.After
+	_, err := s.client.RenewSubscription(s.ctx, renewal)
+	return err
+}
+
+// checkContentsWanted refuses an After that may be the checkpoint from before the contents, or the resolved timestamp that ended them.
+func (s *Subscription) checkContentsWanted(saved NamedSubscription) error {
+	if o := s.options; !saved.WithContents || o.Contents || o.Peek || o.After != saved.Checkpoint || o.After != saved.contentsEnd {
+		return nil
+	}
+	return refusal.Invalid.Because("the contents of the subscription %q have been given up to their end at %d, which was never confirmed: "+
+		"to get them again, give no timestamp. To go on without them, confirm its receipt, or save it with ContentsConsumed", saved.Name, saved.Checkpoint)
+}
+
 func (s *Subscription) startScout() (err error) {
 	o := s.options
 	if len(o.Ranges) > 0 {
@@ -77,7 +97,14 @@ func (s *Subscription) readScout() (Batch, error) {
 	batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp > end.at })
 	if len(batch.Changes) > 0 && s.told < s.options.After {
 		end.found = batch
-		return Batch{Resolved: s.options.After}, nil
+		switch err := s.announceEnd(); {
+		case err == nil:
+			return Batch{Resolved: s.options.After}, nil
+		case subscriptionLost(err):
+			return Batch{}, err
+		default:
+			return Batch{}, nil // Next tries again.
+		}
 	}
 	if batch.Resolved < end.at {
 		return Batch{Changes: batch.Changes}, nil

@@ -57,14 +57,19 @@ func (s *Subscription) resumeNamed() error {
 		s.options.Ranges = keymap.ClipAll(saved.Ranges, part.Range)
 		s.options.Range, saved.Checkpoint, saved.WithContents = part.Range, part.Checkpoint, part.WithContents
 	}
+	if err := s.checkContentsWanted(saved); err != nil {
+		return err
+	}
 	s.options.After = cmp.Or(s.options.After, saved.Checkpoint)
 	s.options.Contents = s.options.Contents || saved.WithContents && s.options.After <= saved.Checkpoint
 	if saved.WithContents && s.options.After == saved.Checkpoint {
-		s.contentsEnd = contentsEnd{at: saved.Checkpoint + 1, reserved: saved.contentsEnd != 0}
+		s.contentsEnd = contentsEnd{at: saved.Checkpoint + 1, reserved: saved.contentsEnd > saved.Checkpoint}
 	}
 	if s.options.Peek {
 		return nil
 	}
+	s.client.fed.Store(saved.FencingToken, s)
+	context.AfterFunc(s.ctx, func() { s.client.fed.CompareAndDelete(saved.FencingToken, s) })
 	// Contents move the checkpoint only once they are consumed, or the next subscriber would go on without them.
 	if s.options.After > saved.Checkpoint && !s.options.Contents {
 		if err := s.client.CheckResume(s.ctx, saved, s.options.After); err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -14,7 +15,7 @@ func (s *Subscription) checkOrigin(asked *SubscribeOptions, listed region.Timest
 	c := s.client
 	bare := asked.After != 0 && asked.ClusterID == 0 && (!asked.Contents || len(asked.ContentsFrom) > 0)
 	if listed == wire.AmbiguityUnknown && (bare || asked.ClusterID != 0 && c.ClusterID() == 0) {
-		if listed, err = s.readAmbiguity(); err != nil {
+		if listed, err = c.readAmbiguity(s.ctx); err != nil {
 			return err
 		}
 	}
@@ -57,10 +58,34 @@ func (c *Client) originOf(ts region.Timestamp, named uint64) uint64 {
 }
 
 // readAmbiguity asks the replicas, once the cluster is open. A closed one gives no timestamp.
-func (s *Subscription) readAmbiguity() (region.Timestamp, error) {
-	if _, err := s.client.anonymousTimestamp(s.ctx); err != nil {
+func (c *Client) readAmbiguity(ctx context.Context) (region.Timestamp, error) {
+	if _, err := c.anonymousTimestamp(ctx); err != nil {
 		return 0, err
 	}
-	list, err := s.client.FeedDirectory(s.ctx)
+	list, err := c.FeedDirectory(ctx)
 	return region.Timestamp(list.GetAmbiguousAfter()), err
+}
+
+// checkSaved refuses a checkpoint that the caller has brought from elsewhere, if a lost cluster may have given it.
+// The replicas cannot tell that from a resolved timestamp.
+func (c *Client) checkSaved(ctx context.Context, s NamedSubscription) error {
+	if _, fed := c.fed.Load(s.FencingToken); fed || s.FencingToken == 0 || s.Checkpoint == 0 || c.originOf(s.Checkpoint, s.ClusterID) != 0 {
+		return nil
+	}
+	if id := c.ClusterID(); id != 0 && id == c.unambiguous.Load() {
+		return nil
+	}
+	ambiguousAfter, err := c.readAmbiguity(ctx)
+	if err == nil && ambiguousAfter == 0 {
+		c.unambiguous.Store(c.ClusterID())
+	}
+	refused := wire.CheckUnambiguous(s.Checkpoint, ambiguousAfter)
+	if err != nil || refused == nil {
+		return err
+	}
+	now, err := c.Subscription(ctx, s.Name)
+	if err != nil || s.Checkpoint <= now.Checkpoint {
+		return err
+	}
+	return refused
 }

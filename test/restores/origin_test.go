@@ -106,6 +106,7 @@ func TestATimestampThatALostClusterMayHaveGivenNeedsItsCluster(t *testing.T) {
 	resumed, err := c.Client.ResumeSubscription(t.Context(), "out")
 	require.NoError(t, err)
 	require.ErrorContains(t, harness.ErrorOf(c.Client.RenewSubscription(t.Context(), resumed.Renewal(resumed.FencingToken, after))), refused)
+	require.ErrorContains(t, saveOverGRPC(c, resumed, after), refused)
 
 	own := fmt.Sprint("--cluster=", c.Client.ClusterID())
 	require.Contains(t, c.Quarry(append(watch, own)...), "later")
@@ -172,6 +173,28 @@ func TestATimestampThatTheRestoredClusterHasJustGivenNeedsNoID(t *testing.T) {
 	expired, err := own.ResumeSubscription(t.Context(), "expired")
 	require.NoError(t, err)
 	require.ErrorIs(t, harness.ErrorOf(own.RenewSubscription(t.Context(), expired.Renewal(expired.FencingToken, store.Timestamp()))), client.ErrExpired)
+	require.Equal(t, codes.OutOfRange, status.Code(saveOverGRPC(c, expired, store.Timestamp())))
+
+	// Only the client knows that this is no resolved timestamp.
+	kept, err := own.ResumeSubscription(t.Context(), "s")
+	require.NoError(t, err)
+	brought := kept.Renewal(kept.FencingToken, store.Timestamp())
+	require.ErrorIs(t, harness.ErrorOf(own.RenewSubscription(t.Context(), brought)), client.ErrExpired)
+	require.NoError(t, harness.ErrorOf(stranger.RenewSubscription(t.Context(), kept.Renewal(kept.FencingToken, kept.Checkpoint))), "it moves nothing")
+	feed, err := own.Subscribe(t.Context(), client.SubscribeOptions{Name: "s", FencingToken: kept.FencingToken, ManualCheckpoint: true})
+	require.NoError(t, err)
+	defer feed.Close()
+	require.NoError(t, harness.ErrorOf(own.RenewSubscription(t.Context(), brought)), "its feed may have given it long ago")
+	brought.Checkpoint, brought.ClusterID = store.Timestamp(), own.ClusterID()
+	require.NoError(t, harness.ErrorOf(stranger.RenewSubscription(t.Context(), brought)))
+}
+
+func saveOverGRPC(c *harness.Rig, resumed client.NamedSubscription, checkpoint region.Timestamp) error {
+	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(c.T, err)
+	defer conn.Close()
+	saved := &quarryv1.Subscription{Name: resumed.Name, FencingToken: resumed.FencingToken, Checkpoint: uint64(checkpoint)}
+	return harness.ErrorOf(quarryv1.NewFeedRegistryServiceClient(conn).SaveSubscription(c.T.Context(), &quarryv1.SaveSubscriptionRequest{Subscription: saved}))
 }
 
 func TestAStoreThatIsGivenUpAfterAWholeRestoreRefusesNoTimestamp(t *testing.T) {

@@ -3,6 +3,7 @@
 package cases
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,7 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-func TestNU7_ContentsDoNotFollowAnEndThatWasNeverSaved(t *testing.T) { resumeAtTheEnd(t, 1) }
+func TestNU7_APartsContentsDoNotFollowAnEndThatWasNeverSaved(t *testing.T) { resumeAtTheEnd(t, 1) }
 
 // No change has the timestamp after the checkpoint.
 func TestNU7_Control(t *testing.T) { resumeAtTheEnd(t, 2) }
@@ -22,20 +23,33 @@ func resumeAtTheEnd(t *testing.T, beforeAChange region.Timestamp) {
 	store.Put([]byte("v"), []byte("a"))
 	store.Timestamp()
 	last := store.Put([]byte("v"), []byte("b"))
-	asked := client.NamedSubscription{Name: "copy", WithContents: true, Checkpoint: last - beforeAChange}
+	asked := client.NamedSubscription{Name: "copy", WithContents: true, Checkpoint: last - beforeAChange, Parts: []client.SubscriptionPart{{}}}
 	require.NoError(t, harness.ErrorOf(c.Client.CreateSubscription(t.Context(), asked)))
-	first, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{Name: "copy", ManualCheckpoint: true})
-	require.NoError(t, err)
-	var batch client.Batch
-	for batch.Resolved == 0 {
-		batch, err = first.Next()
-		require.NoError(t, err)
-	}
-	require.NoError(t, first.Close())
-	second, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{Name: "copy", After: batch.Resolved})
-	require.NoError(t, err)
-	defer second.Close()
-	changes, err := harness.ReadThrough(second, last)
-	require.NoError(t, err)
+	var end region.Timestamp
+	require.NoError(t, c.Client.Work(t.Context(), "copy", "first", func(ctx context.Context, part *client.SubscriptionPart) error {
+		feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Name: "copy", Part: part, ManualCheckpoint: true})
+		if err != nil {
+			return err
+		}
+		defer feed.Close()
+		for end == 0 {
+			batch, err := feed.Next()
+			if err != nil {
+				return err
+			}
+			end = batch.Resolved
+		}
+		return nil
+	}))
+	var changes int
+	require.NoError(t, c.Client.Work(t.Context(), "copy", "second", func(ctx context.Context, part *client.SubscriptionPart) error {
+		feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Name: "copy", Part: part, After: end, ManualCheckpoint: true})
+		if err != nil {
+			return err
+		}
+		defer feed.Close()
+		changes, err = harness.ReadThrough(feed, last)
+		return err
+	}))
 	require.Equal(t, 1, changes)
 }

@@ -8,7 +8,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/test/harness"
 	"quarry.example/quarry/storefeed"
@@ -34,6 +39,10 @@ func saveAfterARestore(t *testing.T, keepsFeeds bool) {
 	store.Put(nil, []byte("missed"))
 	resumed, err := c.Client.ResumeSubscription(t.Context(), "out")
 	require.NoError(t, err)
-	_, err = c.Client.RenewSubscription(t.Context(), resumed.Renewal(resumed.FencingToken, store.Timestamp()))
-	require.ErrorIs(t, err, client.ErrExpired)
+	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	saved := &quarryv1.Subscription{Name: "out", FencingToken: resumed.FencingToken, Checkpoint: uint64(store.Timestamp())}
+	_, err = quarryv1.NewFeedRegistryServiceClient(conn).SaveSubscription(t.Context(), &quarryv1.SaveSubscriptionRequest{Subscription: saved})
+	require.Equal(t, codes.OutOfRange, status.Code(err))
 }

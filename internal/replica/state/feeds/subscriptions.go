@@ -69,13 +69,15 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 }
 
 // contentsEnd returns a timestamp that no change has, to stand for "after the contents". The caller of SaveSubscription must keep it from
-// being handed out. A checkpoint in the past has no such neighbour.
+// being handed out. A checkpoint in the past has no such neighbour, and stands for that itself once a subscriber has said that it will.
 func contentsEnd(given, old, saved *quarryv1.Subscription) uint64 {
 	switch {
 	case !saved.GetWithContents():
 		return 0
 	case old == nil && given.GetCheckpoint() == 0:
 		return saved.GetCheckpoint() + 1
+	case old.GetContentsEnd() == 0 && given.GetFencingToken() != 0 && given.GetContentsEnd() == saved.GetCheckpoint():
+		return saved.GetCheckpoint()
 	default:
 		return old.GetContentsEnd()
 	}
