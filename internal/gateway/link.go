@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,9 +15,9 @@ import (
 	"quarry.example/quarry/internal/fairshare"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/hops"
-	"quarry.example/quarry/internal/transport/pace"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/serving/framedserver"
 )
@@ -28,6 +30,9 @@ const (
 	// slowAnswer is the longest that requests wait for the answer to the link's last message. That may have held
 	// only the reports of a store that must wait its turn, which is no reason for others to.
 	slowAnswer = 8 * time.Millisecond
+	// They wait for patiencePerGateway times the replica's gateways, which then send it 4,000 messages a second between them
+	// before any has to wait for an answer. See journal/requests/no-turns.md.
+	patiencePerGateway = 250 * time.Microsecond
 	// fullMessage requests would gain little from sharing a packet with more, and so wait for no answer.
 	fullMessage = 16
 )
@@ -38,11 +43,13 @@ var (
 )
 
 // link is a connection to a replica that all clients share. The requests that come while a message is unanswered
-// leave together: with its answer, when the link's pace allows, or once they fill a message.
+// leave together: with its answer, when the link's patience ends, or once they fill a message.
 type link struct {
 	conn *framed.Conn
 	// afterSweep calls write, and overdue gives up waiting.
 	afterSweep, overdue *poll.Timer
+	// patience is a time.Duration.
+	patience atomic.Int64
 	// answered and aside belong to conn's reader, and hold those who have been given answers that arrived together.
 	// The first have a caller that does nothing until then. The others are written by another goroutine, so that the loop
 	// goes on reading reports: writing takes twice as long, and every store pings once its reports are late.
@@ -63,8 +70,6 @@ type link struct {
 	queued, awaited uint64
 	// unsent counts the requests that wait.
 	unsent int
-	// pace goes by the link's pings, which wait for the network and for no disk.
-	pace pace.Pace
 }
 
 type holding struct {
@@ -150,6 +155,7 @@ func dialLink(ctx context.Context, address string, config Config) *link {
 func dialTarget(ctx context.Context, to framed.Target, config Config) *link {
 	l := new(link)
 	l.turns = newTurns(l)
+	l.patience.Store(int64(slowAnswer))
 	l.afterSweep, l.overdue = poll.Main.NewTimer(l.write), poll.Main.NewTimer(func() {
 		l.mu.Lock()
 		l.awaited = 0
@@ -161,6 +167,20 @@ func dialTarget(ctx context.Context, to framed.Target, config Config) *link {
 	defer l.mu.Unlock()
 	l.conn = framed.Dial(ctx, to, framed.Options{TLS: config.TLS, AfterAnswers: l.flush})
 	return l
+}
+
+// patienceOf returns the patience of a link to the replica at address, which lists these gateways. One address on the
+// loopback of another machine than the replica's can stand for any number of them.
+func patienceOf(address string, gateways []string) time.Duration {
+	if len(gateways) == 0 || !isLoopback(address) && slices.ContainsFunc(gateways, isLoopback) {
+		return slowAnswer
+	}
+	return min(time.Duration(len(gateways))*patiencePerGateway, slowAnswer)
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // Both kinds of address have been checked.
+	return security.IsLoopback(host)
 }
 
 // send has a request go in the link's next message. A store's round trip causes none, and its answer, which
@@ -189,26 +209,9 @@ func (l *link) write() {
 	if !l.mayWrite() || l.queued <= l.conn.Written() {
 		return
 	}
-	now := time.Now()
-	l.pace.Sent(now, 0)
-	l.awaited, l.unsent = 0, 0
+	l.awaited, l.unsent = l.queued, 0
 	l.conn.Flush()
-	if wait := l.pace.Wait(now, 0); wait > 0 {
-		l.awaited = l.queued
-		l.overdue.Set(min(wait, slowAnswer))
-	}
-}
-
-// call is for a request that the replica answers at once, and so times the network.
-func (l *link) call(op wire.Op, body []byte) ([]byte, error) {
-	began := time.Now()
-	answer, err := l.conn.Call(op, body)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err == nil {
-		l.pace.Note(time.Since(began))
-	}
-	return answer, err
+	l.overdue.Set(time.Duration(l.patience.Load()))
 }
 
 func (r *request) Answered(from *framed.Conn, body []byte, err error) {
@@ -275,7 +278,7 @@ func (r *request) finish(body []byte, err error) {
 // announce tells the replica where clients reach this gateway, and returns its status. It travels
 // with the clients' requests, so a replica lists only the gateways that can carry them.
 func (l *link) announce(address string) (*quarryv1.StatusResponse, error) {
-	body, err := l.call(wire.OpGateway, []byte(address))
+	body, err := l.conn.Call(wire.OpGateway, []byte(address))
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -150,16 +151,30 @@ func TestRequestsWaitForTheLastMessagesAnswerUnlessTheyFillOne(t *testing.T) {
 	awaitMessages(3)
 }
 
-func TestRequestsWaitForNoAnswerWhileTheLinksPingsMeetNoQueue(t *testing.T) {
-	l, _ := silentLink(t)
-	l.overdue = poll.Main.NewTimer(func() {})
-	for range 100 {
-		l.pace.Note(time.Millisecond)
+func TestAFewGatewaysHardlyWaitForAnswersAndManyDo(t *testing.T) {
+	apart := func(count int) (addresses []string) {
+		for i := range count {
+			addresses = append(addresses, fmt.Sprintf("10.0.0.%d:7300", i))
+		}
+		return addresses
 	}
-	require.Eventually(t, func() bool { return l.conn.Written() == 1 }, time.Minute, time.Millisecond) // The hello.
-	for messages := uint64(2); messages < fullMessage; messages++ {
-		time.Sleep(time.Millisecond)
-		forward(t.Context(), l, wire.OpReport, 1, 1, make(answers, 1))
+	require.Equal(t, time.Millisecond, patienceOf("10.0.1.1:7100", apart(4)))
+	require.Equal(t, slowAnswer, patienceOf("10.0.1.1:7100", apart(48)))
+	require.Equal(t, slowAnswer, patienceOf("10.0.1.1:7100", nil))
+	require.Equal(t, slowAnswer, patienceOf("10.0.1.1:7100", []string{"127.0.0.1:7300"}), "every client's machine may have one")
+	require.Equal(t, patiencePerGateway, patienceOf("127.0.0.1:7100", []string{"127.0.0.1:7300"}))
+}
+
+func TestARequestFollowsAnUnansweredOneOnlyOnceTheLinksPatienceEnds(t *testing.T) {
+	for patience, messages := range map[time.Duration]uint64{time.Microsecond: 3, time.Hour: 2} {
+		l, _ := silentLink(t)
+		l.patience.Store(int64(patience))
+		require.Eventually(t, func() bool { return l.conn.Written() == 1 }, time.Minute, time.Millisecond) // The hello.
+		for range 2 {
+			forward(t.Context(), l, wire.OpReport, 1, 1, make(answers, 1))
+			require.Eventually(t, func() bool { return l.conn.Written() > 1 }, time.Minute, time.Millisecond)
+		}
+		time.Sleep(2 * slowAnswer)
 		require.Eventually(t, func() bool { return l.conn.Written() == messages }, time.Minute, time.Millisecond)
 	}
 }

@@ -44,6 +44,7 @@ func (l *link) keepReads(ctx context.Context, cluster uint64, config Config) {
 // carryReads keeps one of l's links for lookups until either fails, or it is no longer needed.
 func (l *link) carryReads(ctx context.Context, reads *link) {
 	for pings := 1; wake.Sleep(ctx, wire.GatewayPeriod) && l.conn.Err() == nil && reads.ping() == nil; pings++ {
+		reads.patience.Store(l.patience.Load())
 		if pings%idlePings == 0 && l.turns.retire(reads) {
 			break
 		}
@@ -53,7 +54,7 @@ func (l *link) carryReads(ctx context.Context, reads *link) {
 }
 
 func (l *link) ping() error {
-	_, err := l.call(wire.OpStatus, nil)
+	_, err := l.conn.Call(wire.OpStatus, nil)
 	return err
 }
 

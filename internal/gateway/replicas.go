@@ -87,6 +87,7 @@ func (r *replicas) keep(ctx context.Context, address string) {
 		// A steady period could keep in step with a CPU quota, and never meet its stops.
 		due = time.Now().Add(wire.GatewayPeriod/2 + rand.N(wire.GatewayPeriod))
 		if err == nil {
+			l.patience.Store(int64(patienceOf(address, status.GetGateways())))
 			knowsRevoked := r.readRevocations(ctx, l, status) == nil
 			if knowsRevoked && status.GetId() != 0 && status.GetId() == status.GetLeader() && status.GetServing() {
 				r.gate.Open()
