@@ -33,7 +33,7 @@ These have been looked into.
 Of the fixes to reads, these were only read:
 
 - New connections go first for small reads, and their party does not pay for that. They can take half of the rounds at most.
-- A gateway gives turns by connection, not by tenant. One that has lost its replicas takes any cluster that serves at an old address for its own, and stops searching.
+- A gateway that has lost its replicas takes any cluster that serves at an old address for its own, and stops searching.
 - A watcher's backlog is estimated from its lowest IDs, so uneven keys and a second slow watcher might keep [XA1](../bugs/XA1.md)'s error from coming.
 
 Nobody has tried a real Kafka, `deploy/check` with five replicas, or the new rule for restarts under TLS with faults in an upgrade.

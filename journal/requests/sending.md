@@ -3,6 +3,8 @@
 **What ships:** at every hop one message is unanswered, and whatever falls due meanwhile leaves with its answer. A heartbeat first waits 3 ms for others.
 It replaces the leader's pace, the gateways' pace, and the client's rule for gathering reads. Waits are in ms, as the median and the worst window's p99.
 
+*Messages now wait for an answer only on a full network: see [no-turns.md](no-turns.md).*
+
 ## The problem
 
 Three feedback controllers set how often stores and gateways sent, and a fixed pace did as well. Without gateways, 600 machines took 160 to 200 ms where a probe that

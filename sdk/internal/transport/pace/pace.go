@@ -1,5 +1,6 @@
 // Package pace says how long a sender's next message waits for the answer to its last. On a roomy network it hardly does.
 // As queues form on the way it waits for longer, and once they take two fifths of a round trip, the answer comes first.
+// See journal/requests/no-turns.md.
 package pace
 
 import "time"
