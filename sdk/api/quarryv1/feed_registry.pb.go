@@ -912,6 +912,8 @@ type Subscription struct {
 	Bookmark []byte `protobuf:"bytes,410,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	// In answers, with with_contents: if not 0, no change is later than the checkpoint and at or before this. So the resolved
 	// timestamp that ends the contents may be raised to it, and saving that ends them. One that is created from now has it.
+	// For any other, a lone subscriber's save may set it to the checkpoint, just before it passes that on as the contents' end.
+	// A program that later resumes from the checkpoint may then have had them.
 	ContentsEnd uint64 `protobuf:"varint,411,opt,name=contents_end,json=contentsEnd,proto3" json:"contents_end,omitempty"`
 	// In answers: how old the checkpoint is, in the time that the cluster has served since, at version 8 or later.
 	HeldMillis int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
