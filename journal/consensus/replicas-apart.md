@@ -36,6 +36,8 @@ The second run added a random 0.3 ms to each packet, and kept their order. Cells
 **Half a millisecond is the knee.** It gains heartbeats 0.2 to 0.3 ms and lookups 0.35 to 0.5, for 0.2 cores on each replica and nearly twice the packets between them. On a quicker network the commit ends the pause first, as before.
 Shorter pauses lengthen the commit itself, from 2.33 to 2.50, or from 3.25 to 3.60 with jitter: an entry then waits for the follower's last sync, and for the packet ahead of it.
 
+In `rated-ticked` on one machine, the old and new pauses took turns for 22 s. The leader had a median of 1.07 and 1.02, and the replicas took 3.91 and 3.96 cores. The p99 was 6.3 and 7.1, in a run with a sync of 34.
+
 The pause now grows only behind eight entries, so a commit of up to 4 ms lengthens none. Up to 48 small entries may be open, which covers commits of 70 ms as 16 did 60.
 
 ## What failed
