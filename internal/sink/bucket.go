@@ -83,7 +83,7 @@ func (b *bucket) readWriter(ctx context.Context) (found writerNote, version stri
 }
 
 func (b *bucket) Open(ctx context.Context, run region.Timestamp, owns func() error) error {
-	b.portion = portion{bytes: firstObject, most: objectBytes, budget: objectBudget}
+	b.files, b.portion = 0, portion{bytes: firstObject, most: objectBytes, budget: objectBudget}
 	return b.retry(ctx, func() error {
 		if err := b.checkID(ctx); err != nil {
 			return err

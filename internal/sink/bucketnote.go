@@ -35,20 +35,26 @@ func (b *bucket) readSeal(ctx context.Context, index int) (_ objectSeal, version
 
 func (b *bucket) sight(ctx context.Context) (found sighting, _ error) {
 	err := b.retry(ctx, func() (err error) {
-		if found, err = b.readNote(ctx); err != nil || !found.copied {
-			return err
-		}
-		// That lists every file, so it is done only for a copy.
-		names, err := b.dir.List(ctx, "0", math.MaxInt)
-		found.names = slices.DeleteFunc(names, func(name string) bool { return !isFiled(name) })
-		if last := lastMarkerName(found.names); err == nil && last != "" {
-			var text []byte
-			text, _, err = b.dir.Join(last).Get(ctx)
-			found.marker = markerIn(text)
-		}
-		found.noted = max(found.noted, found.marker)
+		found, err = b.look(ctx)
 		return err
 	})
+	return found, err
+}
+
+// look is one try of sight. It lists the files only of a copy, since those may be many.
+func (b *bucket) look(ctx context.Context) (sighting, error) {
+	found, err := b.readNote(ctx)
+	if err != nil || !found.copied {
+		return found, err
+	}
+	names, err := b.dir.List(ctx, "0", math.MaxInt)
+	found.names = slices.DeleteFunc(names, func(name string) bool { return !isFiled(name) })
+	if last := lastMarkerName(found.names); err == nil && last != "" {
+		var text []byte
+		text, _, err = b.dir.Join(last).Get(ctx)
+		found.marker = markerIn(text)
+	}
+	found.noted = max(found.noted, found.marker)
 	return found, err
 }
 

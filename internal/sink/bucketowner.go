@@ -103,13 +103,13 @@ func (b *bucket) checkID(ctx context.Context) error {
 
 // lastMarkers has one for each part, or 0 for a part that has had none.
 func (b *bucket) lastMarkers(ctx context.Context) (markers []region.Timestamp, _ error) {
-	whole, _, err := b.readWriter(ctx)
+	whole, err := b.look(ctx)
 	for index := 0; err == nil && index <= len(b.source.Cuts); index++ {
-		var part writerNote
+		var part sighting
 		reader := b.part(index)
-		part, _, err = reader.readWriter(ctx)
+		part, err = reader.look(ctx)
 		b.source.excused = reader.source.excused
-		markers = append(markers, max(part.Marked, whole.Marked))
+		markers = append(markers, max(part.noted, whole.noted))
 	}
 	return markers, err
 }

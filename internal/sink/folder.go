@@ -62,7 +62,8 @@ func (f *folder) Open(ctx context.Context, run region.Timestamp, owns func() err
 	if err := f.stamp(); err != nil {
 		return err
 	}
-	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
+	f.run, f.files = run, 0
+	f.staging, f.buffer = filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
 	if err := makeDurably(f.drafts(f.files)); err != nil {
 		return f.explain(err)
 	}

@@ -1,6 +1,8 @@
 package sink_test
 
 import (
+	"errors"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -33,4 +35,16 @@ func TestAFolderIsTakenFromASinkThatIsStillWriting(t *testing.T) {
 		require.NoError(t, err)
 		require.ErrorContains(t, old.Mark(t.Context(), 100), "another sink has taken")
 	}
+}
+
+// A copy whose run begins at any other number is taken to lack a file.
+func TestEachRunNumbersItsFilesFromOne(t *testing.T) {
+	dir := t.TempDir()
+	to, _, err := sink.Config{URL: dir}.Destination()
+	require.NoError(t, err)
+	for run := range region.Timestamp(2) {
+		require.NoError(t, errors.Join(to.Open(t.Context(), run+1, owner), to.Mark(t.Context(), run+1)))
+		to.Close()
+	}
+	require.FileExists(t, filepath.Join(dir, "00000000000000000002-0000000001.resolved"))
 }

@@ -52,3 +52,16 @@ These were weighed by argument. Only the last was built.
 MinIO took 163,608 and 157,758 a second before, and 134,775 and 158,623 after. Three earlier runs of v0.8.0 gave 135,476 to 157,955.
 A folder has one more sync for each marker, and a topic two more requests. Neither was timed.
 Once `.writer` was read before each write too, one more pair gave 158,606 and 129,390, so S3 may be up to a fifth slower.
+
+With trails and sealed notes, v0.8.0 and this were run in turn, three times each, on three cores of a shared machine. A sink starts behind a million changes of 300 bytes, and is timed to its checkpoint, which moves once a second. The store and `kfake` run in the test's process, and PostgreSQL is in memory.
+
+| Seconds | v0.8.0 | Now |
+|---|---|---|
+| Kafka, 8 partitions | 3.1, 2.1, 3.1 | 2.1, 3.1, 3.1 |
+| The sink's CPU for that | 2.5, 2.6, 2.6 | 2.4, 2.9, 2.5 |
+| MinIO | 6.2, 5.6, 5.4 | 6.6, 6.5, 6.4 |
+| PostgreSQL | 5.3, 6.4, 5.8 | 8.7, 8.2, 8.8 |
+| A restart on that table, with the check of its rows | 1.1, 1.1, 1.1 | 1.1, 1.1, 0.6 |
+| The first start on the table of v0.8.0, which counts the range too | | 17.8, 18.4, 16.2 |
+
+So Kafka's cost is below what this can show, a bucket takes about an eighth longer, and a table half as long again. The count's time was not broken down. The test's store, which sorts its keys for each read, may have most of it.
