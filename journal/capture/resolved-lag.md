@@ -31,7 +31,9 @@ So a calm second is within 1.3 times of it. The rest is the relay's beat and the
 ## A tick that stopped short stood until the next
 
 [A busy store's tick](ingest.md#the-causes) stops at its oldest young write, so lag was the tick's interval *plus* that write's age. The store now promises the rest as soon as those writes are finished, which makes it the longer of the two.
-In the simulator's run that alone took the p99 from 219 to 169 ms. It costs one more event of 19 bytes in each interval, which shares a write with the commits.
+In the simulator's run that alone took the p99 from 219 to 169 ms.
+At 400,000 writes a second on 24 shared cores, the median second went from about 240 to 210, in one run each. But the new build's run read 388 MiB of history, which was not traced, and its worst second had 598 against 276.
+It costs one more event of 19 bytes in each interval, which shares a write with the commits.
 A feed server counts a store's ticks to tell when a rival has been silent, so beside a busy store it may say so twice as soon. Stores could always tick as often as they liked.
 
 | Not built | Why |
@@ -70,4 +72,30 @@ The first pair of runs was the machine's first work, and was not traced. **The a
 ## What stands in the way
 
 The servers take 13 cores for a million writes, and [no part is over a quarter of that](ingest.md#a-million-writes-a-second). A surge from nothing also has each touch 370 MiB of new memory in 3 s.
-On one machine the simulator cannot make a million writes a second, so a whole `ingest`, with its open writes, still needs a fleet. So does KN18: nothing here shows what subscribers to every key do on a real network.
+On one machine the simulator cannot make a million writes a second, so a whole `ingest`, with its open writes, needs a fleet.
+
+## On a fleet, subscribers to every key still fall behind
+
+That is KN18, and **its cause was not found.** One run of 25 s had six feed servers of 8 cores. It was void: the stores were 76 ms late, and one server's host withheld about 40% of its time.
+
+| | Lag, median | In the worst window |
+|---|---|---|
+| Narrow subscribers | 0.7 s | 4.0 s |
+| Those to every key | 8.2 s | 18.3 s |
+
+All fell 4 s behind in the first seconds, with the capture. That recovered to between 0.4 and 1.5 s, but the wide subscribers went on losing ground. Most of their streams were catching up and had credit, on every server and not only the slow one.
+The servers took 2.2 to 2.5 cores each, and had 1.0 to 2.3 threads waiting for one. In the profile of one, catching up and reading the disk took 2.5 s of 56. A subscriber's check took about two thirds of its goroutine. So the streams mostly waited.
+
+The first guess was the chain of a permit, a read of 256 KiB and a write, each of which wakes a thread. On one machine, a subscriber was paused for 3 s under 120 MB a second, and its server shared four cores with three spinning processes.
+
+| Seconds after the pause in which lag was over 1 s | Three runs |
+|---|---|
+| As it ships | 3, 3, 3 |
+| Reads of 2 MiB | 3, 3, 2 |
+| No permits | 2, 3, 2 |
+| Both | 3, 3, 2 |
+
+So a stream catches up at about 300 MB a second here, nearly three times what each needed, and neither step is the limit. What this machine lacks is the network.
+A stream [yields to a queue](../delivery/full-link.md) of 10 ms, and each subscriber needs 2.7 Gbit/s through a tunnel. The next run should count the time that `window.take` sleeps and that writes block, beside a bare transfer between the same machines.
+
+Nor does a feed leave a server that only sends slowly. Its race compares how far the servers have resolved, on purpose, so that a slow subscriber moves nothing.
