@@ -32,7 +32,7 @@ So a calm second is within 1.3 times of it. The rest is the relay's beat and the
 
 [A busy store's tick](ingest.md#the-causes) stops at its oldest young write, so lag was the tick's interval *plus* that write's age. The store now promises the rest as soon as those writes are finished, which makes it the longer of the two.
 In the simulator's run that alone took the p99 from 219 to 169 ms.
-At 400,000 writes a second on 24 shared cores, the median second went from about 240 to 210, in one run each. But the new build's run read 388 MiB of history, which was not traced, and its worst second had 598 against 276.
+At 400,000 writes a second on 24 shared cores, the median second went from about 240 to 210, in one run each. But in the new build's run the shards were cut once more during the load, with 388 MiB of history read, and its worst second had 598 against 276.
 It costs one more event of 19 bytes in each interval, which shares a write with the commits.
 A feed server counts a store's ticks to tell when a rival has been silent, so beside a busy store it may say so twice as soon. Stores could always tick as often as they liked.
 
@@ -96,6 +96,6 @@ The first guess was the chain of a permit, a read of 256 KiB and a write, each o
 | Both | 3, 3, 2 |
 
 So a stream catches up at about 300 MB a second here, nearly three times what each needed, and neither step is the limit. What this machine lacks is the network.
-A stream [yields to a queue](../delivery/full-link.md) of 10 ms, and each subscriber needs 2.7 Gbit/s through a tunnel. The next run should count the time that `window.take` sleeps and that writes block, beside a bare transfer between the same machines.
+A stream [yields to a queue](../delivery/full-link.md) of 10 ms, and each subscriber needs 2.7 Gbit/s through a tunnel, on which a handshake with the leader took 3 ms, and 46 at p99. The next run should count the time that `window.take` sleeps and that writes block, beside a bare transfer between the same machines.
 
 Nor does a feed leave a server that only sends slowly. Its race compares how far the servers have resolved, on purpose, so that a slow subscriber moves nothing.
