@@ -25,6 +25,9 @@ Each column adds one change. Cells have the median seed and the worst, in second
 
 The probe is [slow-disks.patch](../../experiments/syncs/slow-disks.patch). Disks whose writes take under 10 ms see no change.
 
+**Real processes showed no gain.** The simulator's `slow_disk` held every write and sync for 0.3 s, and the leader was killed, twelve times for each build, side by side. The pause was 1.5 to 5.7 s before and 1.2 to 5.5 after.
+The new build's pauses of over 2.1 s all came while other work starved the runs. Six more had 1.5 to 1.8, in one term each. That delay is the same for every write, so it may not draw out the causes above.
+
 ## What the first change broke
 
 `TestRecoveryEndsBesideAVerySlowDisk` then failed on one seed. All three had crashed, and only the one whose syncs took 2.5 s could be elected. A fenced replica starts over after 2 s without a leader, and each new fence ends any election.
