@@ -20,6 +20,8 @@ type holding struct {
 	Through region.Timestamp
 	// Began is when a run last did there, which shows whether one has since a restore.
 	Began region.Timestamp
+	// Checkpoint is the one that it was saved with. A sink of v0.8.0 may have saved later ones since.
+	Checkpoint region.Timestamp
 	// Trails are those of the parts that share a topic, by index.
 	Trails []trail
 	// Gutted says that a topic has been seen to lack one. A bookmark keeps that, since compaction may remove what showed it.
@@ -40,13 +42,13 @@ type readable interface {
 
 // bookmarkHead is followed by the part's trail, if it has one.
 type bookmarkHead struct {
-	Through, Began region.Timestamp
-	Gutted         bool
+	Through, Began, Checkpoint region.Timestamp
+	Gutted                     bool
 }
 
 // bookmark is for the holding of one part.
 func (h holding) bookmark() []byte {
-	encoded, _ := binary.Append(nil, binary.BigEndian, bookmarkHead{h.Through, h.Began, h.Gutted}) // It has only numbers.
+	encoded, _ := binary.Append(nil, binary.BigEndian, bookmarkHead{h.Through, h.Began, h.Checkpoint, h.Gutted}) // It has only numbers.
 	encoded, _ = binary.Append(encoded, binary.BigEndian, h.trail())
 	return encoded
 }
@@ -56,7 +58,7 @@ func holdingOf(bookmark []byte) holding {
 	length, _ := binary.Decode(bookmark, binary.BigEndian, &head) // Without one, nothing is known.
 	own := make(trail, len(bookmark[length:])/binary.Size(witness{}))
 	_, _ = binary.Decode(bookmark[length:], binary.BigEndian, own)
-	return holding{Through: head.Through, Began: head.Began, Gutted: head.Gutted, Trails: []trail{own}}
+	return holding{Through: head.Through, Began: head.Began, Checkpoint: head.Checkpoint, Gutted: head.Gutted, Trails: []trail{own}}
 }
 
 // trail returns the first that is not empty, or nil.
@@ -73,7 +75,7 @@ func (h holding) lacks(wanted holding) bool {
 
 // join has h's trails first.
 func (h holding) join(other holding) holding {
-	return holding{max(h.Through, other.Through), max(h.Began, other.Began), slices.Concat(h.Trails, other.Trails), h.Gutted || other.Gutted}
+	return holding{max(h.Through, other.Through), max(h.Began, other.Began), max(h.Checkpoint, other.Checkpoint), slices.Concat(h.Trails, other.Trails), h.Gutted || other.Gutted}
 }
 
 // withTrailOf keeps only the lengths of the other parts' trails. The part that marks reads those back, and every sink as it starts.
@@ -222,6 +224,7 @@ func (s *run) saveHolding(ctx context.Context, saved client.NamedSubscription) e
 	if to, can := s.to.(readable); can {
 		s.held = to.left().or(s.held)
 	}
+	s.held.Checkpoint = saved.Checkpoint
 	saved.Bookmark = s.held.bookmark()
 	return s.save(ctx, saved)
 }

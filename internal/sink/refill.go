@@ -14,13 +14,13 @@ import (
 // leftOff returns how far an open run's destination is sure to go, if nothing else speaks for its checkpoint, or else 0.
 //
 // A sink of v0.8.0 noted nothing before it saved a checkpoint, so a crash left its destination looking like one that has gone back.
-func (s *run) leftOff(ctx context.Context) (region.Timestamp, error) {
+func (s *run) leftOff(ctx context.Context, checkpoint region.Timestamp) (region.Timestamp, error) {
 	switch to := s.to.(type) {
 	case filing:
 		return s.covered, nil
 	case *kafka:
 		// Another part could mark the topic while this one was being filled.
-		if s.held.Began != 0 || len(s.listed.Parts) > 0 || s.covered == 0 {
+		if s.held.Checkpoint >= checkpoint || len(s.listed.Parts) > 0 || s.covered == 0 {
 			return 0, nil
 		}
 		found, err := to.holds(ctx, holding{Through: untold})
@@ -33,7 +33,7 @@ func (s *run) leftOff(ctx context.Context) (region.Timestamp, error) {
 // refill sends again what came between where the destination left off and the checkpoint. No marker covers that.
 // word is the operator's that nothing up to it is needed, which the note then keeps for the next sink.
 func (s *run) refill(ctx context.Context, word, checkpoint region.Timestamp) error {
-	from, err := s.leftOff(ctx)
+	from, err := s.leftOff(ctx, checkpoint)
 	if err != nil || from == 0 || from >= checkpoint {
 		return err
 	}

@@ -14,12 +14,13 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-// passAsTheLastRelease moves the checkpoint on, as a sink of v0.8.0 did whose destination has since gone back. An empty bookmark stands for none.
-func passAsTheLastRelease(c *harness.Rig, to region.Timestamp) {
+// passAsTheLastRelease moves the checkpoint on, as a sink of v0.8.0 did whose destination has since gone back.
+// That leaves the bookmark as it was, unless one is given.
+func passAsTheLastRelease(c *harness.Rig, to region.Timestamp, bookmark ...byte) {
 	resumed, err := c.Client.ResumeSubscription(c.T.Context(), "out")
 	require.NoError(c.T, err)
 	save := resumed.Renewal(resumed.FencingToken, to)
-	save.Destination, save.Bookmark = resumed.Destination, []byte{0}
+	save.Destination, save.Bookmark = resumed.Destination, bookmark
 	require.NoError(c.T, harness.ErrorOf(c.Client.RenewSubscription(c.T.Context(), save)))
 }
 
@@ -27,7 +28,7 @@ func TestAFolderThatIsBehindItsCheckpointIsFilled(t *testing.T) {
 	f := newReadFolder(t)
 	f.stop()
 	f.readAndDelete()
-	passAsTheLastRelease(f.Rig, f.write("b", "y"))
+	passAsTheLastRelease(f.Rig, f.write("b", "y"), 0)
 	f.start()
 	f.goesOn()
 }
@@ -36,7 +37,7 @@ func TestAFolderThatCanNoLongerBeFilledIsRefused(t *testing.T) {
 	f := newReadFolder(t)
 	f.stop()
 	checkpoint := f.store.Timestamp()
-	passAsTheLastRelease(f.Rig, checkpoint)
+	passAsTheLastRelease(f.Rig, checkpoint, 0)
 	f.Quarry("subscription", "retention", "1s")
 	require.Eventually(t, func() bool {
 		feed, err := f.Client.Subscribe(t.Context(), client.SubscribeOptions{After: checkpoint - 1})
@@ -52,7 +53,13 @@ func TestAFolderThatCanNoLongerBeFilledIsRefused(t *testing.T) {
 	f.goesOn()
 }
 
-func TestATopicOfTheLastReleaseThatIsBehindItsCheckpointIsFilled(t *testing.T) {
+// An empty bookmark stands for none.
+func TestATopicOfTheLastReleaseThatIsBehindItsCheckpointIsFilled(t *testing.T) { fillATopic(t, 0) }
+
+// The bookmark is from before the upgrade was undone.
+func TestATopicIsFilledThoughItHasAnEarlierCheckpointsBookmark(t *testing.T) { fillATopic(t) }
+
+func fillATopic(t *testing.T, bookmark ...byte) {
 	t.Parallel()
 	c, _, store := harness.StartFed(t, "", 1)
 	c.Quarry("subscription", "create", "out")
@@ -63,7 +70,7 @@ func TestATopicOfTheLastReleaseThatIsBehindItsCheckpointIsFilled(t *testing.T) {
 	require.NoError(t, running.Process.Kill())
 	_ = running.Wait()
 	lost := store.Put([]byte("v"), []byte("a"))
-	passAsTheLastRelease(c, lost)
+	passAsTheLastRelease(c, lost, bookmark...)
 	c.StartSink(to)
 	last := store.Put([]byte("v"), []byte("b"))
 	require.Eventually(t, func() bool { return c.Checkpoint() >= last }, harness.Patience, 10*time.Millisecond)
