@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -11,7 +12,7 @@ import (
 	"quarry.example/quarry/server/examples/pebbledb"
 )
 
-// The first byte of a Pebble key says what it holds. pebbledb.Prefix is taken.
+// The first byte of a Pebble key says what it holds.
 const (
 	versionPrefix = 'v' // the user's key, escaped, and a timestamp
 	recordPrefix  = "n" // the name of one of storenode's records
@@ -23,8 +24,9 @@ type engine struct {
 	db *pebbledb.DB
 	// aroundWrite is called before and after each write. Tests use it to slow the disk and to fail it.
 	aroundWrite func(written bool) error
-	// saves counts the batches that are in Pebble's log. It is changed only within InOrder.
-	saves uint64
+	// ordering guards saves, which counts the batches that are in Pebble's log.
+	ordering sync.Mutex
+	saves    uint64
 }
 
 func openEngine(dir string) (e *engine, err error) {
@@ -81,10 +83,7 @@ func (e *engine) write(counted bool, fill func(*batch)) (saves uint64, err error
 	if err := e.aroundWrite(false); err != nil {
 		return 0, err
 	}
-	err = e.db.InOrder(b.Batch, func() (err error) {
-		saves, err = e.apply(b, counted)
-		return err
-	})
+	saves, err = e.apply(b, counted)
 	if err != nil {
 		return 0, err
 	}
@@ -96,6 +95,8 @@ func (e *engine) write(counted bool, fill func(*batch)) (saves uint64, err error
 
 // apply gives a batch its place in the log, which a crash keeps from the start on. Batches still share their syncs.
 func (e *engine) apply(b *batch, counted bool) (saves uint64, _ error) {
+	e.ordering.Lock()
+	defer e.ordering.Unlock()
 	if saves = e.saves; counted {
 		if saves++; saves == 1 {
 			b.dropEarlier()

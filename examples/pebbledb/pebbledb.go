@@ -1,9 +1,8 @@
 // Package pebbledb opens Pebble for the example stores. It refuses a folder that lacks a file, which Pebble would take for a
-// whole one. For that the caller commits its batches through InOrder, and uses no key that begins with Prefix.
+// whole one. Every write must go through the log: none is ingested.
 package pebbledb
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log"
@@ -15,9 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-// Prefix is the first byte of this package's own keys.
-const Prefix = 'c'
 
 // DB is Pebble, on a folder that has been seen to lack no file.
 type DB struct {
@@ -31,10 +27,6 @@ type DB struct {
 	// open is held for reading by each read, since feed servers' may outlast the store.
 	open   sync.RWMutex
 	closed bool
-
-	// ordering is held to put a batch in Pebble's log.
-	ordering sync.Mutex
-	baton    baton
 }
 
 // Open makes a database if the folder has none.
@@ -46,10 +38,7 @@ func Open(dir string) (*DB, error) {
 		return d, err
 	}
 	d.AllowWrites = sync.OnceValue(d.reopen)
-	err := d.findBaton()
-	if err == nil && d.baton == 0 {
-		err = d.checkOldLogs()
-	}
+	err := d.checkLogs()
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -103,16 +92,6 @@ func (d *DB) Iterate(bounds *pebble.IterOptions, use func(*pebble.Iterator) erro
 	return use(it)
 }
 
-// InOrder numbers a batch, which commit must then put in Pebble's log. Calls take turns. The store stops after an error.
-func (d *DB) InOrder(b *pebble.Batch, commit func() error) error {
-	d.ordering.Lock()
-	defer d.ordering.Unlock()
-	if err := d.baton.pass(b); err != nil {
-		return err
-	}
-	return commit()
-}
-
 // UsedBytes is the room that the database takes on its disk.
 func (d *DB) UsedBytes() uint64 {
 	d.open.RLock()
@@ -131,39 +110,6 @@ func (quietLogger) Infof(string, ...any) {}
 var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
 	log.Fatalf("the disk has failed: %v: make room on it or mend it, and start the store again", err)
 }}
-
-// baton shows whether a folder has every batch up to its last. Pebble replays whichever logs it finds, and the newest has the newest mark.
-// So each batch sets a key with its number, and deletes that of the batch before, unless that was the first. A gap leaves other keys than those two.
-type baton uint64
-
-func (n baton) key() []byte { return binary.BigEndian.AppendUint64([]byte{Prefix}, uint64(n)) }
-
-// pass is for each batch, in the order of their commits.
-func (n *baton) pass(b *pebble.Batch) (err error) {
-	if *n > 1 {
-		err = b.SingleDelete(n.key(), nil)
-	}
-	*n++
-	return errors.Join(err, b.Set(n.key(), nil, nil))
-}
-
-func (d *DB) findBaton() error {
-	it, err := d.NewIter(&pebble.IterOptions{LowerBound: []byte{Prefix}, UpperBound: []byte{Prefix + 1}})
-	if err != nil {
-		return err
-	}
-	var found []baton
-	for it.First(); it.Valid(); it.Next() {
-		d.baton = baton(binary.BigEndian.Uint64(it.Key()[1:]))
-		found = append(found, d.baton)
-	}
-	if err := it.Close(); err != nil || len(found) == 0 {
-		return err
-	} else if found[0] != 1 || len(found) > 2 {
-		return d.lacks("*.log")
-	}
-	return nil
-}
 
 func (d *DB) lacks(pattern string) error {
 	return fmt.Errorf("the data folder is not whole: it lacks a file %s: put that back, or if it is lost, give up the store "+

@@ -37,7 +37,7 @@ func (d *data) write(b *pebble.Batch, how *pebble.WriteOptions) error {
 	if b.Empty() {
 		return nil
 	}
-	return d.db.InOrder(b, func() error { return b.Commit(how) })
+	return b.Commit(how)
 }
 
 // versionKey sorts by the user's key, whatever bytes that has, and then by timestamp.

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// The first byte of a Pebble key says what it holds. pebbledb.Prefix is taken.
+// The first byte of a Pebble key says what it holds.
 const (
 	folderPrefix  = 'f'
 	groupPrefix   = 'g' // a region's ID

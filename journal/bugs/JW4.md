@@ -41,4 +41,6 @@ The count of saves and the second opening are gone, and the check knows nothing 
 
 The two examples had this code twice. It is now `examples/pebbledb`, which a copy of either takes along. The SDK would have had to depend on Pebble.
 
-**Tests,** in that package. `TestAFolderOfTheLastReleaseThatLacksALogIsRefused`, `TestAFolderOfTheLastReleaseThatLacksItsFirstUnflushedLogIsRefused`, and `TestAfterAnyCrashAFolderOfTheLastReleaseIsRefusedJustIfItHasAGap`, which takes each log away after power cuts amid flushes and compactions.
+**Tests,** in that package. `TestAFolderThatLacksALogIsRefused`, `TestAFolderThatLacksItsFirstUnflushedLogIsRefused`, and `TestAfterAnyCrashAFolderIsRefusedJustIfItHasAGap`, which takes each log away after power cuts amid flushes and compactions.
+
+The two keys a batch then went too, and that rule is now for every folder: see [HK2 and HK3](HK2-HK3.md).

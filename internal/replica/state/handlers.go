@@ -73,13 +73,17 @@ func (m *Machine) saveRule(s rules.Step, request *quarryv1.SaveRuleRequest) (*qu
 }
 
 func (m *Machine) tick(s rules.Step, payload []byte) error {
-	if m.tickRepeats(payload) {
-		return nil
-	}
+	repeats := m.tickRepeats(payload)
 	if s.Version >= Version9 {
 		d := wire.Decode(payload)
-		_, doubted, jumped := d.Uint(), d.Uint(), d.Uint()
-		m.feeds.NoteClocks(s, doubted != 0, jumped != 0)
+		_, doubted, jumped := d.Uint(), d.Uint() != 0, d.Uint() != 0
+		// A leader tells of each doubt once, so a repeat's count too.
+		if !repeats || doubted || jumped {
+			m.feeds.NoteClocks(s, doubted, jumped)
+		}
+	}
+	if repeats {
+		return nil
 	}
 	m.feeds.Tick(m.timed(s))
 	m.registry.Tick(s)

@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state/feeds"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
@@ -102,4 +103,17 @@ func TestATickThatTwoLeadersProposeCountsOnce(t *testing.T) {
 		require.NoError(t, l.command(Tick, []byte{0}).Err)
 	}
 	require.Equal(t, rules.TickMillis, l.Uptime())
+}
+
+func TestATickThatRepeatsAnotherStillTellsOfAJump(t *testing.T) {
+	l := newLog(t)
+	l.serve(TickPeriod)
+	uptime := uint64(l.Uptime())
+	require.NoError(t, l.command(Tick, wire.AppendUints(nil, uptime, 0, 0)).Err)
+	counted := l.Uptime()
+	require.Zero(t, l.DescribeRetention().GetBehindFrom())
+
+	require.NoError(t, l.command(Tick, wire.AppendUints(nil, uptime, 0, 1)).Err)
+	require.NotZero(t, l.DescribeRetention().GetBehindFrom())
+	require.Equal(t, counted, l.Uptime())
 }

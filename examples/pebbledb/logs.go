@@ -9,10 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 )
 
-// Folders of v0.8.0 and before have no baton. A store that has no such folders needs neither this file nor manifest.go.
-
-// checkOldLogs fails unless the logs go on without a gap from what has been flushed. Pebble numbers its writes in sequence.
-func (d *DB) checkOldLogs() error {
+// checkLogs fails unless the logs go on without a gap from what has been flushed. Pebble replays whichever it finds, but numbers its writes in sequence.
+func (d *DB) checkLogs() error {
 	flushed, err := lastFlushed(d.dir)
 	if err != nil {
 		return err

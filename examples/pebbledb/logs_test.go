@@ -22,7 +22,7 @@ func open(dir string) error {
 }
 
 // It takes away each log but the newest, whose loss a mark shows.
-func TestAFolderOfTheLastReleaseThatLacksALogIsRefused(t *testing.T) {
+func TestAFolderThatLacksALogIsRefused(t *testing.T) {
 	for _, flushed := range []bool{false, true} {
 		dir := t.TempDir()
 		// Its first memtables are short, and none is flushed unasked before they add up to half of this.
@@ -67,7 +67,7 @@ func (h heldFlushes) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 // The missing log was complete before the flush of the one before it ended, so the manifest's last number is past it.
-func TestAFolderOfTheLastReleaseThatLacksItsFirstUnflushedLogIsRefused(t *testing.T) {
+func TestAFolderThatLacksItsFirstUnflushedLogIsRefused(t *testing.T) {
 	dir, copied, held := t.TempDir(), t.TempDir(), heldFlushes{vfs.Default, make(chan struct{}, 16), make(chan struct{})}
 	db, err := pebble.Open(dir, &pebble.Options{FS: held, MemTableStopWritesThreshold: 8})
 	require.NoError(t, err)
@@ -94,7 +94,7 @@ func TestAFolderOfTheLastReleaseThatLacksItsFirstUnflushedLogIsRefused(t *testin
 
 // Each run of a database ends in a power cut, amid flushes and compactions. Its folder must open, and without any
 // one log be refused just if it would have lost a write from before its last.
-func TestAfterAnyCrashAFolderOfTheLastReleaseIsRefusedJustIfItHasAGap(t *testing.T) {
+func TestAfterAnyCrashAFolderIsRefusedJustIfItHasAGap(t *testing.T) {
 	for seed := range uint64(8) {
 		random, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
 		for range 6 {
