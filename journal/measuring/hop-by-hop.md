@@ -49,4 +49,17 @@ Full links, on a shared machine, with `rated`. Both builds wait for their answer
 | 40,000, no gateways | 28; 87 | 29; 85 |
 | 25,000, four gateways | 15; 59 | 17; 69, with the simulator twice as late |
 
-Thousands of stores were not rehearsed.
+With the gateways' present rule there is only a small rehearsal: 40 stores, one gateway and four shared cores. `rated-ticked` had 6.1 and 8.2 ms, against 8.0 and 14.9 before, and lookups 6.8 and 11.8, against 11.7 and 18.1.
+
+With 3,000 stores on a tick, four gateways and a shared machine, the typical heartbeat took 11.8 ms, against 12.4 before. **Both builds had a p99 of over 500 ms.** In the one that was looked at, that was the load's first three seconds,
+and then it was about 30. Every crossing was slow alike, which points to the delaying program, but the cause was not traced.
+
+With no distance and no gateways, three alternating pairs of `rated` on a shared machine showed no cost:
+
+| | Before | Early |
+|---|---|---|
+| Heartbeats' p99, ms | 7.5, 5.6, 5.7 | 5.9, 5.7, 5.7 |
+| Lookups' p99 | 6.5, 3.8, 4.5 | 4.4, 3.2, 3.4 |
+| Replicas' cores | 6.2, 5.4, 5.4 | 5.7, 5.4, 5.4 |
+
+The runs on separate machines are in [fleet-speed-v9.md](fleet-speed-v9.md).

@@ -1,7 +1,8 @@
 # No turns on a roomy network
 
 **What ships:** a message follows an unanswered one after a gap that grows with the queues on its way (`sdk/internal/transport/pace`). A gateway's gap grows with the number of gateways.
-It replaces [one message unanswered at every hop](sending.md), which is still what happens on a full network. The runs are in [hop-by-hop.md](../measuring/hop-by-hop.md).
+It replaces [one message unanswered at every hop](sending.md), which is still what happens on a full network. The runs are in [hop-by-hop.md](../measuring/hop-by-hop.md) and [fleet-speed-v9.md](../measuring/fleet-speed-v9.md).
+**On one machine with added distance the waits are shorter. On real machines the turns are, but stolen time hid any gain in the whole.**
 
 ## The problem
 
@@ -50,7 +51,7 @@ Together they send a replica 4,000 messages a second before any waits for an ans
 | Wait for the answer | 2.1 | |
 | The clients' rule, on the round trips of its pings | 1.3 | **My wrong guess.** It took jitter for a queue. It was c3950789's |
 | 0.25 ms, however many there are | 0.2 | With 48 gateways that would be more packets than there are stores' messages |
-| **0.25 ms for each gateway** | About 0.4 is expected | |
+| **0.25 ms for each gateway** | 0.5, 0.5, 0.6 | |
 
 ## Less waiting than that gains nothing
 
