@@ -84,7 +84,7 @@ That is KN18, and **its cause was not found.** One run of 25 s had six feed serv
 | Those to every key | 8.2 s | 18.3 s |
 
 All fell 4 s behind in the first seconds, with the capture. That recovered to between 0.4 and 1.5 s, but the wide subscribers went on losing ground. Most of their streams were catching up and had credit, on every server and not only the slow one.
-The servers took 2.2 to 2.5 cores each, and had 1.0 to 2.3 threads waiting for one. In the profile of one, catching up and reading the disk took 2.5 s of 56. A subscriber's check took about two thirds of its goroutine. So the streams mostly waited.
+The servers took 2.2 to 2.5 cores each, and had 1.0 to 2.3 threads waiting for one. The busiest of their machines was 23% idle, with 32% stolen. In the profile of one, catching up and reading the disk took 2.5 s of 56. A subscriber's check took about two thirds of its goroutine. So the streams mostly waited.
 
 The first guess was the chain of a permit, a read of 256 KiB and a write, each of which wakes a thread. On one machine, a subscriber was paused for 3 s under 120 MB a second, and its server shared four cores with three spinning processes.
 
