@@ -147,7 +147,7 @@ func (b *bucket) String() string { return b.dir.String() }
 func (b *bucket) left() holding  { return holding{Through: b.arrived.Marked} }
 
 func (b *bucket) holds(ctx context.Context, _ holding) (holding, error) {
-	found, err := b.sight(ctx)
+	found, err := b.sight(ctx, 0)
 	return holding{Through: found.noted}, err
 }
 

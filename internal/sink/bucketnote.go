@@ -33,18 +33,18 @@ func (b *bucket) readSeal(ctx context.Context, index int) (_ objectSeal, version
 	return objectSeal{index, fmt.Sprint(object, " ", version, " ", written.Unix())}, version, nil
 }
 
-func (b *bucket) sight(ctx context.Context) (found sighting, _ error) {
+func (b *bucket) sight(ctx context.Context, wanted region.Timestamp) (found sighting, _ error) {
 	err := b.retry(ctx, func() (err error) {
-		found, err = b.look(ctx)
+		found, err = b.look(ctx, wanted)
 		return err
 	})
 	return found, err
 }
 
-// look is one try of sight. It lists the files only of a copy, since those may be many.
-func (b *bucket) look(ctx context.Context) (sighting, error) {
+// look is one try of sight. It lists the files only if it must, since those may be many.
+func (b *bucket) look(ctx context.Context, wanted region.Timestamp) (sighting, error) {
 	found, err := b.readNote(ctx)
-	if err != nil || !found.copied {
+	if err != nil || found.sealed || !found.copied && found.noted >= wanted {
 		return found, err
 	}
 	names, err := b.dir.List(ctx, "0", math.MaxInt)

@@ -103,11 +103,11 @@ func (b *bucket) checkID(ctx context.Context) error {
 
 // lastMarkers has one for each part, or 0 for a part that has had none.
 func (b *bucket) lastMarkers(ctx context.Context) (markers []region.Timestamp, _ error) {
-	whole, err := b.look(ctx)
+	whole, err := b.look(ctx, 0)
 	for index := 0; err == nil && index <= len(b.source.Cuts); index++ {
 		var part sighting
 		reader := b.part(index)
-		part, err = reader.look(ctx)
+		part, err = reader.look(ctx, 0)
 		b.source.excused = reader.source.excused
 		markers = append(markers, max(part.noted, whole.noted))
 	}

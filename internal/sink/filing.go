@@ -13,8 +13,8 @@ import (
 // filing is a destination of files, which readers may delete. Its note says how far it went.
 type filing interface {
 	readable
-	// sight disturbs no sink.
-	sight(ctx context.Context) (sighting, error)
+	// sight disturbs no sink. It need not look at the files if the note is sealed, or is believed and reaches wanted.
+	sight(ctx context.Context, wanted region.Timestamp) (sighting, error)
 	// goOnFrom makes reach an open run's sealed note, which Marked then returns. found is from after Open.
 	goOnFrom(ctx context.Context, found sighting, reach region.Timestamp) error
 	// vouching names what the operator deletes in a copy, to have its note believed.
@@ -31,7 +31,7 @@ func (s *Sink) checkNotes(ctx context.Context, saved client.NamedSubscription) e
 		if len(saved.Parts) > 0 {
 			checkpoint = saved.Parts[part].Checkpoint
 		}
-		found, err := to.sight(ctx)
+		found, err := to.sight(ctx, 0)
 		if err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) (word
 	if !is {
 		return s.After, nil
 	}
-	found, err := to.sight(ctx)
+	found, err := to.sight(ctx, checkpoint)
 	if err != nil {
 		return 0, err
 	}
@@ -69,6 +69,8 @@ func (s *run) settleNote(ctx context.Context, checkpoint region.Timestamp) (word
 	return word, to.goOnFrom(ctx, found, reach)
 }
 
+const closeHole = "if no reader has come to that file, delete it and all later ones, and start the sink again. Or else " + afresh
+
 func (s *Sink) refuseCopy(ctx context.Context, saved client.NamedSubscription, to filing, cause error) error {
 	vouch := "delete its " + to.vouching()
 	if len(saved.Parts) > 0 {
@@ -76,7 +78,7 @@ func (s *Sink) refuseCopy(ctx context.Context, saved client.NamedSubscription, t
 	}
 	refusal := fmt.Errorf("%s is a copy, and %w. If it was made while no sink ran, %s. Otherwise it may lack changes", to, cause, vouch)
 	if errors.Is(cause, errHole) {
-		return fmt.Errorf("%w: if no reader has come to that file, delete it and all later ones, and start the sink again. Or else %s", refusal, fillGap(0))
+		return fmt.Errorf("%w: %s", refusal, closeHole)
 	}
 	advice, err := s.fillFiling(ctx, saved)
 	return cmp.Or(err, fmt.Errorf("%w: %s", refusal, advice))
@@ -86,9 +88,13 @@ func (s *Sink) refuseCopy(ctx context.Context, saved client.NamedSubscription, t
 func (s *Sink) fillFiling(ctx context.Context, saved client.NamedSubscription) (string, error) {
 	shown, noted := untold, untold
 	for part := range ofParts(saved) {
-		found, err := s.partOf(saved, part).(filing).sight(ctx)
+		to := s.partOf(saved, part).(filing)
+		found, err := to.sight(ctx, 0)
 		if err != nil {
 			return "", err
+		}
+		if hole := found.hole(); hole != "" {
+			return fmt.Sprintf("note that in %s %v before %s: %s", to, errHole, hole, closeHole), nil
 		}
 		shown, noted = min(shown, found.shown()), min(noted, found.noted)
 	}

@@ -80,7 +80,7 @@ func (f *folder) Open(ctx context.Context, run region.Timestamp, owns func() err
 			err = removeStaging(other)
 		}
 	}
-	found, errNote := f.sight(ctx)
+	found, errNote := f.sight(ctx, 0)
 	f.marked, f.noted, f.seal = found.noted, found.noted, ""
 	_, errStamp := f.checkStamp() // Another's sink may have begun before this one had fenced it.
 	return cmp.Or(err, errNote, errStamp)
@@ -93,7 +93,7 @@ func (f *folder) String() string { return f.dir }
 func (f *folder) left() holding  { return holding{Through: f.noted} }
 
 func (f *folder) holds(ctx context.Context, _ holding) (holding, error) {
-	found, err := f.sight(ctx)
+	found, err := f.sight(ctx, 0)
 	return holding{Through: found.noted}, err
 }
 

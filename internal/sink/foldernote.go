@@ -34,7 +34,7 @@ func namesIn(dir string) (names []string, _ error) {
 	return names, err
 }
 
-func (f *folder) sight(context.Context) (sighting, error) {
+func (f *folder) sight(context.Context, region.Timestamp) (sighting, error) {
 	found, _, err := f.readNote()
 	if err != nil {
 		return found, err

@@ -93,12 +93,12 @@ func (f *folder) parts() int { return len(f.source.Cuts) + 1 }
 
 // lastMarkers has one for each of so many parts and any others in the folder, or 0 for a part that has had none.
 func (f *folder) lastMarkers(ctx context.Context, parts int) (markers []region.Timestamp, _ error) {
-	whole, err := f.sight(ctx)
+	whole, err := f.sight(ctx, 0)
 	for index := 0; err == nil && index < region.MaxSubscriptionParts; index++ {
 		part := f.part(index)
 		if _, absent := os.Stat(part.dir); absent == nil || index < parts {
 			var found sighting
-			found, err = part.sight(ctx)
+			found, err = part.sight(ctx, 0)
 			markers = append(markers, max(found.noted, whole.noted))
 		}
 	}

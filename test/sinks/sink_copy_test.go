@@ -251,6 +251,20 @@ func TestACopyThatLacksAFileAmongOthersIsRefused(t *testing.T) {
 	f.goesOn()
 }
 
+func TestNoAdviceForAnOlderCopyPassesAMissingFile(t *testing.T) {
+	f := newReadFolder(t)
+	f.goesOn()
+	f.stop()
+	older := filepath.Join(t.TempDir(), "older")
+	require.NoError(t, os.CopyFS(older, os.DirFS(f.dir)))
+	f.start()
+	f.goesOn()
+	f.stop()
+	f.dir = older
+	f.remove(filesIn(t, f.part(1))[1:2])
+	require.NotContains(t, f.isRefused("a file is missing"), "spare subscription")
+}
+
 func TestACopyOfAStoppedSinksFolderGoesOn(t *testing.T) {
 	f := newReadFolder(t)
 	f.goesOn()
