@@ -14,3 +14,4 @@
 The tester's case of HK3 passes. That of HK2 aims its kill by the keys that are gone, so it now skips.
 
 **Tests.** Those of `examples/pebbledb`, which now cover every folder, and the subtest `files` of both stores with `node-9-skip-a-missing-log`.
+Without the keys, that subtest's values filled only two logs, and the planted bug was missed. It now writes 200 values, not 150.

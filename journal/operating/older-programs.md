@@ -32,7 +32,7 @@ One flag of the handshake went. `TakesProbes` is still sent, since v0.7.0 reads 
 
 ## Servers of v0.7.0
 
-With v0.9.0, only v0.8.0 may run beside today's programs, so the client's checks for a cluster of v0.7.0 went: before a subscription with several ranges or previous values, a rule with tenants, a reservation of room, `--prefer`, and a consumer over HTTP.
-**The cost** is that today's command, aimed at such a cluster against the manual, is not refused, and the old leader ignores what it does not know. The refusals of old stores and old replicas stay, since those can come back by themselves.
+With v0.9.0, only v0.8.0 may run beside today's programs, so all checks for a cluster of v0.7.0 were deleted at first. That was wrong for some ([HK5](../bugs/HK5.md)).
+What let today's programs work beside it is gone: in the planner's reservation of room, a feed's probes, and the replicas' own gates. The refusals stay, and the client's three are now one.
 
-`TestUpgradeLetsNoOlderLeaderIgnoreAPickAmongCopies`, `TestUpgradeLetsAPlannerRepairBeforeItCanSaveItsNumberOfPeers`, two lines of `TestUpgradeFindsTheSeventhReleaseGivingNoWrongPreviousValue` and one case of `TestAHeavyFeedGoesToTheShardsThoughAllAreLate` tested only those checks, and went with them.
+`TestUpgradeLetsAPlannerRepairBeforeItCanSaveItsNumberOfPeers` and one case of `TestAHeavyFeedGoesToTheShardsThoughAllAreLate` tested only what is gone. A second reader found no safety in them.

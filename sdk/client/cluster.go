@@ -46,6 +46,16 @@ func (c *Client) Version(ctx context.Context) (uint32, error) {
 	return status.GetClusterVersion(), err
 }
 
+// refuseOldCluster comes before a request of which a leader from before v0.8.0 would silently ignore a part.
+func (c *Client) refuseOldCluster(ctx context.Context) error {
+	const oldestVersion = 8
+	status, err := unary(ctx, c, leaderOnly, quarryv1.NewClusterServiceClient, servingStatus, new(quarryv1.StatusRequest))
+	if err == nil && status.GetNewestVersion() < oldestVersion {
+		return refusal.Invalid.Because("the leader runs a release from before v0.8.0, which would ignore a part of this: upgrade the replicas first")
+	}
+	return err
+}
+
 func servingStatus(replica clusterClient, ctx context.Context, request *quarryv1.StatusRequest, options ...grpc.CallOption) (*quarryv1.StatusResponse, error) { //nolint:revive // It has the shape of a method.
 	status, err := replica.Status(ctx, request, options...)
 	if err == nil && !status.GetServing() {

@@ -46,6 +46,9 @@ func (c *Client) saveRule(ctx context.Context, rule *placement.Rule, allowUnmet 
 	if err := rule.Validate(); err != nil {
 		return refusal.Invalid.If(err)
 	}
+	if err := c.refuseOldCluster(ctx); err != nil {
+		return err
+	}
 	request := &quarryv1.SaveRuleRequest{Rule: wire.RuleToProto(rule), AllowUnmet: allowUnmet}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.SaveRule, request)
 	return err

@@ -185,6 +185,11 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 			return NamedSubscription{}, err
 		}
 	}
+	if !request.GetMustExist() && (s.Ranges != nil || s.PreviousValues) {
+		if err := c.refuseOldCluster(ctx); err != nil {
+			return NamedSubscription{}, err
+		}
+	}
 	if s.anothers != 0 && s.Destination == s.anothers {
 		// An answer that is saved as it came would pass for that destination's own subscriber.
 		s.Destination, s.Format, s.Bookmark = 0, "", nil

@@ -129,6 +129,11 @@ func summaryFromProto(p *quarryv1.PlanSummary) *PlanSummary {
 // release committed it for another caller. After an error it has tried to abandon the survey, unless the cluster is closed. An
 // Obstacle is ErrInvalid, and so is an old cluster that still answers, as for Name. The stores adopt the plan within one of their reports.
 func (c *Client) Survey(ctx context.Context, config SurveyConfig) (SurveyStatus, error) {
+	if len(config.Prefer) > 0 {
+		if err := c.refuseOldCluster(ctx); err != nil {
+			return SurveyStatus{}, err
+		}
+	}
 	request := &quarryv1.BeginSurveyRequest{WaitMillis: config.Wait.Milliseconds()}
 	begun, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.BeginSurvey, request)
 	if err != nil {

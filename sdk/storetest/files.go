@@ -21,7 +21,7 @@ func (s *suite) missingFiles() {
 	store, harmless := s.stores[0], map[string]bool{}
 	for round, more := 0, true; more; round++ {
 		// These fill several of an engine's logs, and too few for it to merge them.
-		saved := someValues("saved", 150, strings.Repeat(fmt.Sprint(round%10), 5000))
+		saved := someValues("saved", 200, strings.Repeat(fmt.Sprint(round%10), 5000))
 		s.commitOn("the only peer commits writes", saved, 1)
 		s.stop(1)
 		lacks := s.takeAwayAFile(store, harmless)

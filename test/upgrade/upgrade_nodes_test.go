@@ -80,6 +80,15 @@ func TestUpgradeKeepsTheNodesOfTheSixthReleaseServing(t *testing.T) {
 }
 
 // One region has not arrived, and one has had no receipt.
+func TestUpgradeLetsNoOlderLeaderIgnoreAPickAmongCopies(t *testing.T) {
+	t.Parallel()
+	o := startEarlierNodes(t, seventhRelease)
+	o.Now.Load().Refuses("upgrade the replicas first", "survey", "--give-up-keys", "--prefer=1")
+	upgradeServers(o)
+	upgradeNodes(o)
+	o.Quarry("survey", "--give-up-keys", "--prefer=1")
+}
+
 func TestUpgradeExampleNodesInTheMiddleOfMoves(t *testing.T) {
 	t.Parallel()
 	o := startEarlierNodes(t, fifthRelease)

@@ -31,6 +31,9 @@ func TestUpgradeFindsTheSeventhReleaseGivingNoWrongPreviousValue(t *testing.T) {
 	for _, after := range []any{began, first} {
 		c.Refuses("cannot give previous values", "watch", "--diff", fmt.Sprint("--after=", after), fmt.Sprint("--until=", second))
 	}
+	c.Refuses("upgrade the replicas first", "subscription", "create", "diff", "--diff")
+	c.Refuses("upgrade the replicas first", "subscription", "create", "two", "--prefix=a", "--prefix=k")
+	c.Refuses("upgrade the replicas first", "rule", "set", "tenants", "--prefix=t/", "--split-after=/")
 	require.Contains(t, c.Typed(fmt.Sprint("watch --prefix a --prefix k --after ", began, " --until ", second)), `"two"`)
 
 	feed.Stop()

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -30,6 +31,8 @@ const (
 	resolvedEvery = time.Second
 	// lastWords is how long a stream that has ended waits for its consumer to take the cause.
 	lastWords = 10 * time.Second
+	// behalfVersion is the first cluster version at which every replica knows for whom a feed server calls.
+	behalfVersion = 8
 )
 
 // consumers serves named subscriptions over HTTP. It is a subscriber like any other, so it finds each shard's servers, and
@@ -39,6 +42,7 @@ type consumers struct {
 	host     *hosted.Host
 	cluster  *client.Client
 	encoders chan struct{}
+	upgraded atomic.Bool
 }
 
 func (s *Server) handleConsumers(host *hosted.Host) {
@@ -73,7 +77,10 @@ func (c *consumers) route(serve func(context.Context, http.ResponseWriter, *http
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := security.PeerOf(r.Context())
 		ctx := security.OnBehalfOf(r.Context(), caller)
-		err := serve(ctx, w, r)
+		err := c.checkUpgraded(ctx)
+		if err == nil {
+			err = serve(ctx, w, r)
+		}
 		if err != nil {
 			security.LogHTTPDenial(r, caller, err)
 			runtime.HTTPError(runtime.NewServerMetadataContext(r.Context(), runtime.ServerMetadata{}), c.json, jsonFormat, w, r, screened(r, err))
@@ -83,6 +90,18 @@ func (c *consumers) route(serve func(context.Context, http.ResponseWriter, *http
 
 func screened(r *http.Request, err error) *refusal.Error {
 	return refusal.From(security.PeerOf(r.Context()).Limits.ScreenFeedEnd(err))
+}
+
+func (c *consumers) checkUpgraded(ctx context.Context) error {
+	if c.config.TLS == nil || c.upgraded.Load() {
+		return nil
+	}
+	version, err := c.cluster.Version(ctx)
+	if err == nil && version < behalfVersion {
+		return refusal.NotReady.Because(`consuming over HTTP needs every replica to run the new version of Quarry: "quarry status" shows which do not`)
+	}
+	c.upgraded.Store(err == nil)
+	return err
 }
 
 func (c *consumers) confirm(ctx context.Context, w http.ResponseWriter, r *http.Request) error {

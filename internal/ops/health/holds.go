@@ -56,7 +56,7 @@ func (h Holds) problems() (problems []Problem) {
 	}
 	if len(h.Expired) > 0 {
 		problems = append(problems, Subscriptions.problem("Subscriptions have expired, since changes that they need are gone: %d, such as %s. "+
-			"`quarry subscription list` shows them. Drop each, and if it is still wanted, create it again with --contents.", len(h.Expired), quotedName(h.Expired[0])))
+			"`quarry subscription list` shows them. Resume each after the timestamp that its error names, if your copy has got that far. Otherwise drop it, and create it again with --contents.", len(h.Expired), quotedName(h.Expired[0])))
 	}
 	return problems
 }
