@@ -28,3 +28,5 @@ It costs one save, and a program that always gives its checkpoint is refused too
 **What is left.** A worker still gets its part's contents again in that case: a part has no such field, and one for the whole subscription would refuse the workers of parts that do owe them. So does anyone until the cluster version has risen, even after a saved end, as in v0.8.0 (GD2). `go run ./test/known NU7` shows it.
 
 **Tests.** `TestContentsDoNotFollowAnEndThatWasNeverSaved`, `TestAStartThatMayBeTheEndOfTheContentsIsRefused` and `TestAPartThatIsAtItsFirstCheckpointBeginsWithItsContents`.
+
+A tester showed that a feed server of v0.8.0 does the same to a consumer over HTTP, whatever the replicas run (HF1). That is in the old program, and ends with its upgrade.

@@ -35,6 +35,8 @@ const (
 	// A span that reports had to search costs searchCost. Nobody can tell beforehand, so for dearFor their store's next ones are
 	// taken to be as dear, up to dearest times their cost.
 	searchCost, dearest, dearFor = 10, 16, 10 * time.Second
+	// That ends sooner once they have paid dearSum, if none has searched again.
+	dearSum = 2 * soleWindow
 
 	// window is how much of the queue may be in the log and not yet applied, about 3 ms of work.
 	// With no light store to delay, it is soleWindow.
@@ -66,14 +68,14 @@ type Store[T any] struct {
 	bytes int
 	// all is charged for every step, and long for the long ones.
 	all, long bucket.Bucket
-	// Its reports cost dearness times as much until dearUntil.
-	dearness  int
-	dearUntil time.Time
+	// Its reports cost dearness times as much until dearUntil, or until they have paid dearLeft.
+	dearness, dearLeft int
+	dearUntil          time.Time
 }
 
 // price returns what work of this cost is likely to take, when it is this store's.
 func (s *Store[T]) price(cost int, now time.Time) int {
-	if now.Before(s.dearUntil) {
+	if s.dearLeft > 0 && now.Before(s.dearUntil) {
 		return cost * s.dearness
 	}
 	return cost
@@ -82,7 +84,7 @@ func (s *Store[T]) price(cost int, now time.Time) int {
 // Searched is for reports of this cost, which turned out to search so many spans.
 func (s *Store[T]) Searched(spans, cost int, now time.Time) {
 	if dearness := min(1+spans*searchCost/cost, dearest); dearness >= s.price(1, now) {
-		s.dearness, s.dearUntil = dearness, now.Add(dearFor)
+		s.dearness, s.dearLeft, s.dearUntil = dearness, dearSum, now.Add(dearFor)
 	}
 }
 
@@ -152,6 +154,7 @@ func (q *Queue[T]) Bypass(s *Store[T], cost int, now time.Time) bool {
 	if s.all.Debt(now)+timeAt(storeRate, cost) > lightBurst {
 		return false
 	}
+	s.dearLeft -= cost
 	s.all.Charge(now, timeAt(storeRate, cost), lightBurst)
 	if q.light[0].store != s {
 		q.light[1] = q.light[0]
@@ -205,6 +208,7 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 		}
 		if !step.isLong() {
 			step.Cost = s.price(step.Cost, now)
+			s.dearLeft -= step.Cost
 		}
 		if step.Rest > 0 {
 			q.midway = s
