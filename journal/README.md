@@ -24,6 +24,8 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [splits-end-to-end](map/splits-end-to-end.md) | A long split, from its store to its answer |
+| [evicting-and-loading](map/evicting-and-loading.md) | What it takes to evict a region, and to add one |
 | [tree-layout](map/tree-layout.md) | Why the region tree is flat slabs, and not a B-tree of pointers |
 | [tree-rules](map/tree-rules.md) | What the tree remembers of gaps and departed IDs, which reports it refuses, and resetting a range |
 | [bounded-applying](map/bounded-applying.md) | Wide reports, mass evictions, takeovers and catching up without a pause |
@@ -44,6 +46,8 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [slow-disks](consensus/slow-disks.md) | Elections on slow disks |
+| [replicas-apart](consensus/replicas-apart.md) | Replicas that are 2 ms apart |
 | [running-only](consensus/running-only.md) | Only a running process, or the operator, speaks for a disk |
 | [recovering-a-folder](consensus/recovering-a-folder.md) | When `recover` may call a folder the newest |
 | [restarting](consensus/restarting.md) | A replica's return under ten times the load |
@@ -68,6 +72,10 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [tail-by-entry](requests/tail-by-entry.md) | The replicas' part of `tenfold`'s tail |
+| [no-turns](requests/no-turns.md) | No turns on a roomy network |
+| [http-answers](requests/http-answers.md) | What an answer over HTTP costs, and who pays |
+| [crowd-causes](requests/crowd-causes.md) | What held heartbeats in `crowd` |
 | [shares-of-reads](requests/shares-of-reads.md) | Shares of reads: gateways, tenants and the cluster's own |
 | [overload](requests/overload.md) | Why falling behind made reports dearer, and what goes first |
 | [tenfold](requests/tenfold.md) | Two million heartbeats a second at 20 million regions |
@@ -143,6 +151,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [resolved-lag](capture/resolved-lag.md) | Where a resolved timestamp's time goes |
 | [ingest](capture/ingest.md) | Why feeds collapse under heavy writes |
 | [capture-protocol](capture/capture-protocol.md) | The protocol between stores and feed servers: keys, not regions. *Partly superseded by [capture-scans](capture/capture-scans.md)* |
 | [capture-frontier](capture/capture-frontier.md) | A frontier whose tick costs the same for any number of regions |
@@ -187,6 +196,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [sealed-notes](subscriptions/sealed-notes.md) | A note is believed only where it was written |
 | [kafka-trails](subscriptions/kafka-trails.md) | A Kafka sink writes only behind records that it has read back |
 | [table-proofs](subscriptions/table-proofs.md) | What a commit to PostgreSQL proves |
 | [sinks-prove-continuity](subscriptions/sinks-prove-continuity.md) | Every run of a sink proves that it continues its destination |
@@ -259,6 +269,8 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [hop-by-hop](measuring/hop-by-hop.md) | A heartbeat, hop by hop |
+| [fleet-speed-v9](measuring/fleet-speed-v9.md) | Heartbeats on separate machines |
 | [fleet-v9](measuring/fleet-v9.md) | Feeds and lookups through a takeover, on separate machines |
 | [cost-of-fixes-v9](measuring/cost-of-fixes-v9.md) | What the fixes after v0.8.0 cost |
 | [cost-of-version-7](measuring/cost-of-version-7.md) | What the fixes of v0.7.0 cost |

@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 178 | See the [README](../../README.md#known-issues) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 195 | See the [README](../../README.md#known-issues) |
 
 ## The map
 
@@ -753,12 +753,13 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [CI5](CI5.md) Under TLS, a simulator's worker could leave before the run began
 - [CI6](CI6.md) A disk that hung at the very start was never named
 - [GA2-GA4](GA2-GA4.md) More ways past the gap of a folder that was copied beside its sink
-- [GA6-GA9](GA6-GA9.md) Two faults that the last fixes of sinks brought
+- [GA6-GA9](GA6-GA9.md) Two faults that earlier fixes of sinks brought
 - [GD1](GD1.md) A feed with previous values expired behind what it had set aside
 - [GD3](GD3.md) A feed that asked for rare resolved timestamps expired in a short outage
-- [GD4](GD4.md) A feed with previous values expires behind a question that waits (open)
+- [GD4](GD4.md) A feed with previous values expired behind a question that waited
 - [GF1](GF1.md) A feed with previous values expired while its store was down
 - [GF2](GF2.md) Beside a dead store, a healthy one's changes took 5 s
+- [GG1](GG1.md) A slow network was taken for a jump of the clocks
 - [GG2](GG2.md) Readers that dialled anew for each read starved all others
 - [GG3](GG3.md) Guides denied tenants
 - [GL1](GL1.md) A tenant with many unmeasured regions was not over its quota
@@ -768,6 +769,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [GR3](GR3.md) After most clocks had been slow, a start from a time skipped writes
 - [GR4](GR4.md) A sink forgot an aborted marker that readers had had
 - [GR5](GR5.md) A folder with parts could not be continued after a restore
+- [GR9](GR9.md) Slow clocks can be set right unnoticed
 - [GS1](GS1.md) Markers passed a change whose commit Kafka had lost
 - [GS2-GS3](GS2-GS3.md) The first rule for a marker that a reader has left
 - [GS4](GS4.md) A loss between a sink's first look and its first run was passed
@@ -775,7 +777,18 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [GS6](GS6.md) A lost cluster's timestamp passed once it had been saved
 - [GT1](GT1.md) The upgrade's rule for Debezium's values misread the last release's
 - [GT2](GT2.md) One old marker that a reader had left brought changes back
+- [GT3](GT3.md) The upgrade had no step for an HTTP consumer that gives an earlier receipt
 - [HC3](HC3.md) Stalled HTTP consumers delayed another's long value
+- [HK1](HK1.md) The advice for a live copy of a bucket was refused
+- [HK2-HK3](HK2-HK3.md) Two more ways for a missing log to pass
+- [HK4](HK4.md) A jump of the clocks was forgotten as the leader changed
+- [HK5](HK5.md) Commands succeeded in part on a cluster of v0.7.0
+- [HK6](HK6.md) A whole copy was refused for a missing file
+- [HK7](HK7.md) A topic was not filled after an upgrade that had been undone
+- [HK8](HK8.md) A bucket of v0.8.0 was filled behind its markers
+- [HM1-HM2](HM1-HM2.md) The most that one store may hold
+- [HM3](HM3.md) One burst of merges slowed a store's heartbeats for 10 s
+- [HP2](HP2.md) Requests over HTTP that failed were outside the budget
 - [JC1](JC1.md) One of five that restarts beside two dead voters waits for a vouch
 - [JC2](JC2.md) A start with `--trust-disk` left the folder's seal good for a copy
 - [JC3](JC3.md) Distant followers were called cut off
@@ -844,6 +857,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [JU2](JU2.md) The way out of a lost majority went in a circle
 - [JU3](JU3.md) The manual's steps to a new authority destroyed the old one
 - [JU4](JU4.md) Labels that were typed with a comma or spaces were misread
+- [JU7](JU7.md) Six messages or lists misled
 - [JV1](JV1.md) Gateways throttled lookups, and feeds waited behind routers
 - [JV2](JV2.md) An heir was asked for 256 late reports at a time
 - [JW1](JW1.md) A temporary file that the disk had dropped lost changes
@@ -874,6 +888,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KN5](KN5.md) Programs of v0.7.0 undid a restore's guards
 - [KN6-late-store](KN6-late-store.md) A late store was let in beside an old replica that did not identify itself
 - [KN6-relay](KN6-relay.md) Greetings that a relay had held could revive an old membership
+- [KN7](KN7.md) The planner dropped a peer that was added by hand
 - [KN10](KN10.md) Routers and subscribers believed a revoked server
 - [KN11](KN11.md) `certs revoke` said "Revoked" of a certificate that still worked
 - [KN12](KN12.md) A feed server's certificate acted, and was logged, as any administrator
@@ -925,4 +940,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [NU15](NU15.md) A destination that a program set on an answer was dropped
 - [OU8-OU9](OU8-OU9.md) An ending sink aborted its successor's transaction, and one waits on too few brokers
 - [SM9](SM9.md) A program that was cut off while every replica moved never found them again
+- [address-of-a-removed-store](address-of-a-removed-store.md) Each `RouteCache.Address` of a removed store fetched every store
+- [drains-and-merges](drains-and-merges.md) A draining store kept leading, and full stores declined merges without end
+- [healthy-beside-an-expired-subscription](healthy-beside-an-expired-subscription.md) Status said "Healthy." beside an expired subscription
 - [late-takeovers](late-takeovers.md) The simulator hid its own late takeovers
