@@ -74,14 +74,26 @@ func (s *Server) countUptime(ctx context.Context) {
 			// A failure is tried again at the next step.
 			_, _ = s.writes.Write(ctx, state.AdoptIDs, ids)
 		}
+		doubts := s.node.TimeDoubts()
 		if watch.served < state.TickPeriod {
+			s.tellOfJump(ctx, &watch, doubts)
 			continue
 		}
 		// A tick that is lost only delays expiry.
-		doubts := s.node.TimeDoubts()
 		if _, err := s.writes.Write(ctx, state.Tick, watch.tick(doubts)); err == nil {
 			watch.told(doubts)
 			watch.look(s.state.Uptime(), time.Now(), true)
 		}
+	}
+}
+
+// tellOfJump does not wait for the next tick. It proposes one that repeats an uptime which is past, and so counts no time.
+func (s *Server) tellOfJump(ctx context.Context, watch *stopwatch, doubts quorumtime.Doubts) {
+	if doubts.Jumps == watch.doubts.Jumps || watch.uptime == 0 || s.state.Version() < state.Version9 {
+		return
+	}
+	past := stopwatch{doubts: watch.doubts}
+	if _, err := s.writes.Write(ctx, state.Tick, past.tick(doubts)); err == nil {
+		watch.told(doubts)
 	}
 }

@@ -20,7 +20,7 @@ type holding struct {
 	Through region.Timestamp
 	// Began is when a run last did there, which shows whether one has since a restore.
 	Began region.Timestamp
-	// Checkpoint is the one that it was saved with. A sink of v0.8.0 may have saved later ones since.
+	// Checkpoint is the last up to which the destination was filled. A sink of v0.8.0 may have saved later ones since.
 	Checkpoint region.Timestamp
 	// Trails are those of the parts that share a topic, by index.
 	Trails []trail
@@ -224,7 +224,6 @@ func (s *run) saveHolding(ctx context.Context, saved client.NamedSubscription) e
 	if to, can := s.to.(readable); can {
 		s.held = to.left().or(s.held)
 	}
-	s.held.Checkpoint = saved.Checkpoint
 	saved.Bookmark = s.held.bookmark()
 	return s.save(ctx, saved)
 }

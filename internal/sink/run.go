@@ -114,7 +114,7 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	if err := s.refill(ctx, word, saved.Checkpoint); err != nil {
 		return err
 	}
-	s.marked, s.held.Began = max(s.marked, s.covered), run
+	s.marked, s.held.Began, s.held.Checkpoint = max(s.marked, s.covered), run, saved.Checkpoint
 	return s.saveHolding(ctx, saved)
 }
 
@@ -181,7 +181,7 @@ func (s *run) resolve(ctx context.Context, saved *client.NamedSubscription, reso
 	if err := s.timed(func() error { return s.to.Sync(ctx, resolved) }); err != nil {
 		return err
 	}
-	saved.Checkpoint = resolved
+	saved.Checkpoint, s.held.Checkpoint = resolved, resolved
 	if err := s.saveHolding(ctx, *saved); err != nil {
 		return err
 	}

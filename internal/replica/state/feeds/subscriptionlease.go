@@ -75,7 +75,9 @@ func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionReque
 			lease.renewed += t.notice(request, old, saved)
 		}
 	}
-	if request.GetResumeToken() != 0 || given.GetFencingToken() != 0 && given.GetCheckpoint() != 0 && region.Timestamp(given.GetCheckpoint()) <= t.RestoredAt {
+	beforeRestore := given.GetFencingToken() != 0 && given.GetCheckpoint() != 0 && region.Timestamp(given.GetCheckpoint()) <= t.RestoredAt
+	// No feed can start from a checkpoint that has expired, so later ones with this token are still the lost cluster's.
+	if request.GetResumeToken() != 0 || beforeRestore && !t.hasHadNoFeed(request, saved) {
 		lease.flags &^= leaseInherited
 	}
 	lease.flags = lease.flags.after(request)
