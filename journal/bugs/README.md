@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 195 | See the [README](../../README.md#known-issues) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 198 | See the [README](../../README.md#known-issues) |
 
 ## The map
 
@@ -779,6 +779,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [GT2](GT2.md) One old marker that a reader had left brought changes back
 - [GT3](GT3.md) The upgrade had no step for an HTTP consumer that gives an earlier receipt
 - [HC3](HC3.md) Stalled HTTP consumers delayed another's long value
+- [HF2](HF2.md) After a reset, an owner with no counter is refused once (open)
 - [HK1](HK1.md) The advice for a live copy of a bucket was refused
 - [HK2-HK3](HK2-HK3.md) Two more ways for a missing log to pass
 - [HK4](HK4.md) A jump of the clocks was forgotten as the leader changed
@@ -786,8 +787,10 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [HK6](HK6.md) A whole copy was refused for a missing file
 - [HK7](HK7.md) A topic was not filled after an upgrade that had been undone
 - [HK8](HK8.md) A bucket of v0.8.0 was filled behind its markers
+- [HL1-HL6](HL1-HL6.md) What the latest fixes had left, or brought
 - [HM1-HM2](HM1-HM2.md) The most that one store may hold
 - [HM3](HM3.md) One burst of merges slowed a store's heartbeats for 10 s
+- [HM4](HM4.md) On a quiet cluster, a store that has made wide merges stays refused
 - [HP2](HP2.md) Requests over HTTP that failed were outside the budget
 - [JC1](JC1.md) One of five that restarts beside two dead voters waits for a vouch
 - [JC2](JC2.md) A start with `--trust-disk` left the folder's seal good for a copy

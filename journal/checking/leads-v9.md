@@ -37,3 +37,14 @@ Of the fixes to reads, these were only read:
 - A watcher's backlog is estimated from its lowest IDs, so uneven keys and a second slow watcher might keep [XA1](../bugs/XA1.md)'s error from coming.
 
 Nobody has tried a real Kafka, `deploy/check` with five replicas, or the new rule for restarts under TLS with faults in an upgrade.
+
+## After the work on speed
+
+| Where | Lead |
+|---|---|
+| Cordons | Only the first `seen` of a leader's run of reports in a message is looked at |
+| Clocks | A follower that catches up slowly can drop a jump that nobody has told of |
+| Simulations | `TestSeedsInOneBoot` stalls on seeds 910012 and 910252, probably since its storm omits a vouch that is due. `TestAnyInterleaving` misses its limit for catching up on 912131. Neither answers wrongly, and 910252 and 912131 did so before that work |
+| The simulator | `truth.History` assumes that two lives of an ID share a key. Runs with gateways no longer have stores that share a client |
+| Fleets | Delivery took over a second in 14 of 27 runs, with v0.8.0 too. A rehearsal with 3,000 stores began with waits of over 500 ms, on both builds |
+| Not tried | A hung leader's disk beside slow successors; tenants' JSON and their shares of a gateway under TLS; merges beside full stores on real programs |

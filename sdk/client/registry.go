@@ -56,7 +56,7 @@ type NamedSubscription struct {
 	// Checkpoint says that every change at or before it has been consumed. Only a restore
 	// lowers it. Zero means now when creating, and no change when renewing.
 	Checkpoint region.Timestamp
-	// ClusterID goes with a Checkpoint, and is as in SubscribeOptions. A save needs none while this client has a feed under its FencingToken.
+	// ClusterID goes with a Checkpoint, and is as in SubscribeOptions. A save needs none if this client has a feed under its FencingToken that has got that far.
 	ClusterID uint64
 	// TTL is how long the cluster may serve without a save before the subscription expires: a second
 	// or more. Zero means a day when creating, and no change when renewing.

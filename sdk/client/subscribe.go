@@ -101,8 +101,10 @@ type Subscription struct {
 	reconnects atomic.Uint64
 	parts      shelf.Parts
 	// decoded is the last batch's changes, and told the last resolved timestamp that a batch had.
-	decoded     *[]region.Change
-	told        region.Timestamp
+	decoded *[]region.Change
+	told    region.Timestamp
+	// reached is the later of told and its start, for other goroutines.
+	reached     atomic.Uint64
 	contentsEnd contentsEnd
 	// seen is for Deduplicate.
 	seen     *repeats.Filter
@@ -198,6 +200,7 @@ func (s *Subscription) Next() (Batch, error) {
 			s.cancel(err)
 		} else if (batch.Resolved != 0 || len(batch.Changes) > 0) && s.options.Part.awaitLease(s.ctx) {
 			s.told = max(s.told, batch.Resolved)
+			s.reached.Store(max(s.reached.Load(), uint64(s.told)))
 			s.client.given.note(batch.Resolved)
 			return batch, nil
 		}

@@ -68,6 +68,7 @@ func (s *Subscription) resumeNamed() error {
 	if s.options.Peek {
 		return nil
 	}
+	s.reached.Store(uint64(s.options.After))
 	s.client.fed.Store(saved.FencingToken, s)
 	context.AfterFunc(s.ctx, func() { s.client.fed.CompareAndDelete(saved.FencingToken, s) })
 	// Contents move the checkpoint only once they are consumed, or the next subscriber would go on without them.
@@ -113,10 +114,17 @@ func (s *Subscription) checkAfter() error {
 		return nil
 	}
 	newest, err := s.client.anonymousTimestamp(s.ctx)
-	if err == nil && s.options.After > newest {
+	if err != nil {
+		return err
+	}
+	if s.options.After > newest {
 		return refusal.Invalid.Because("the timestamp %d is in the future: the newest is %d", s.options.After, newest)
 	}
-	return err
+	listed, err := s.client.Subscription(s.ctx, s.options.Name)
+	if err != nil {
+		return nil //nolint:nilerr // The resume says why, in its own words.
+	}
+	return s.checkContentsWanted(listed)
 }
 
 // CheckResume returns ErrExpired if a restore has expired a subscription's checkpoint, and after is later than that restore.

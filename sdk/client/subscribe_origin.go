@@ -69,7 +69,9 @@ func (c *Client) readAmbiguity(ctx context.Context) (region.Timestamp, error) {
 // checkSaved refuses a checkpoint that the caller has brought from elsewhere, if a lost cluster may have given it.
 // The replicas cannot tell that from a resolved timestamp.
 func (c *Client) checkSaved(ctx context.Context, s NamedSubscription) error {
-	if _, fed := c.fed.Load(s.FencingToken); fed || s.FencingToken == 0 || s.Checkpoint == 0 || c.originOf(s.Checkpoint, s.ClusterID) != 0 {
+	feed, open := c.fed.Load(s.FencingToken)
+	fed := open && uint64(s.Checkpoint) <= feed.(*Subscription).reached.Load()
+	if fed || s.FencingToken == 0 || s.Checkpoint == 0 || c.originOf(s.Checkpoint, s.ClusterID) != 0 {
 		return nil
 	}
 	if id := c.ClusterID(); id != 0 && id == c.unambiguous.Load() {

@@ -40,6 +40,7 @@ func TestAStartThatMayBeTheEndOfTheContentsIsRefused(t *testing.T) {
 	require.Equal(t, "a", read(client.SubscribeOptions{Name: "copy", ManualCheckpoint: true}, true))
 	resumed, err := c.Client.ResumeSubscription(t.Context(), "copy")
 	require.NoError(t, err)
+	require.ErrorContains(t, harness.ErrorOf(c.Client.Subscribe(t.Context(), fromCheckpoint)), "never confirmed", "and that fences nobody")
 	confirmed := resumed.Renewal(resumed.FencingToken, created.Checkpoint)
 	confirmed.ContentsConsumed = true
 	require.NoError(t, harness.ErrorOf(c.Client.RenewSubscription(t.Context(), confirmed)))

@@ -184,6 +184,11 @@ func TestATimestampThatTheRestoredClusterHasJustGivenNeedsNoID(t *testing.T) {
 	feed, err := own.Subscribe(t.Context(), client.SubscribeOptions{Name: "s", FencingToken: kept.FencingToken, ManualCheckpoint: true})
 	require.NoError(t, err)
 	defer feed.Close()
+	require.ErrorIs(t, harness.ErrorOf(own.RenewSubscription(t.Context(), brought)), client.ErrExpired, "its feed has given nothing yet")
+	for batch := (client.Batch{}); batch.Resolved < brought.Checkpoint; {
+		batch, err = feed.Next()
+		require.NoError(t, err)
+	}
 	require.NoError(t, harness.ErrorOf(own.RenewSubscription(t.Context(), brought)), "its feed may have given it long ago")
 	brought.Checkpoint, brought.ClusterID = store.Timestamp(), own.ClusterID()
 	require.NoError(t, harness.ErrorOf(stranger.RenewSubscription(t.Context(), brought)))
