@@ -241,6 +241,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 | [feed-faults](simulator/feed-faults.md) | Making the simulator see a feed that stalls |
 | [simulator-lateness](simulator/simulator-lateness.md) | Keeping the simulator on time |
 | [simulator-stalls](simulator/simulator-stalls.md) | The simulator's own stalls on a bad day, and keeping it off the leader's cores |
+| [cheaper-checks](simulator/cheaper-checks.md) | A cheaper coordinator and moves, and who goes first on one machine |
 | [simulator-cores](simulator/simulator-cores.md) | Why `tenfold` and `takeover` are still void, and what cores of their own did for the workers |
 | [simulator-cost](simulator/simulator-cost.md) | What the simulator costs, and why that could not be halved |
 | [simulated-writes](simulator/simulated-writes.md) | What a simulated write costs, and how hosts keep history |
@@ -272,6 +273,8 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 | [hop-by-hop](measuring/hop-by-hop.md) | A heartbeat, hop by hop |
 | [fleet-speed-v9](measuring/fleet-speed-v9.md) | Heartbeats on separate machines |
 | [fleet-v9](measuring/fleet-v9.md) | Feeds and lookups through a takeover, on separate machines |
+| [fewer-cores](measuring/fewer-cores.md) | A quarter of the cores taken away in a takeover, and the work that lateness adds |
+| [speed-v9](measuring/speed-v9.md) | Takeovers, hot writes and crowds, against v0.8.0 |
 | [cost-of-fixes-v9](measuring/cost-of-fixes-v9.md) | What the fixes after v0.8.0 cost |
 | [cost-of-version-7](measuring/cost-of-version-7.md) | What the fixes of v0.7.0 cost |
 | [baseline](measuring/baseline.md) | The first versions that passed, which later ones are compared with |

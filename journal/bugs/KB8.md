@@ -77,3 +77,5 @@ One void run each on 32 cores, before that release's last changes to feeds. Wait
 
 **`hot-writes` measures the simulator.** In its worst seconds heartbeats had 360, 125 and 80, and the stores were 350, 114 and 75 late, while no stage of the leader took over 12.
 Routers and subscribers took 10.7 cores, and 35 of their threads were waiting for one. It had 24 in an earlier run. Shorter rounds of delivery may be why it has risen, but that was not tried.
+
+That guess was wrong: it ran on [too many load workers](../simulator/cheaper-checks.md). It now has 5 ms, while [takeovers have 24 to 27](../measuring/speed-v9.md).

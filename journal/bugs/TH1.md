@@ -49,5 +49,5 @@ The late servers were not short of cores: one spent 2.6 core-seconds in its lane
 | Keys of 48 bytes, and one in 400 of 12,000 | 4.6, 4.4 | 2.2, 2.3 |
 | Keys of 32 bytes | 3.3, 3.4 | 2.2, 1.9 |
 
-`TestLookupsAreAsShortAsTheirRangesAllow` has the rule. **It was not run on a fleet again,** so that this was the fleet's cause is arithmetic. A server still attaches at most 3,000 regions for each round trip, and fewer if neighbours share a long prefix.
+`TestLookupsAreAsShortAsTheirRangesAllow` has the rule. One later void run on a fleet, with long keys and [quicker watches](../measuring/fewer-cores.md) too, had a lag of 7.0 s where the takeover forces about 6.8. In the earlier profiles all six watches had overflowed, so either may be the cure. 6 million regions were not run again. A server still attaches at most 3,000 regions for each round trip, and fewer if neighbours share a long prefix.
 To let a report that has been heard stand for its lookup, and look up only the rest, would lift that.

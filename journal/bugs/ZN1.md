@@ -69,4 +69,4 @@ Those runs hung too, since each part of a takeover's news waited for that machin
 
 One void run of `zone`, with six feed servers and both takeovers over at 6.0 s. The lag's p99 peaked at 7.3 s after the freeze, and at 6.9 after the kill. So for nearly all subscribers the standstill now ends about a second after the takeover.
 
-The worst lag was still 15.4 s. Long after capture had caught up, up to 327 subscribers at a time kept losing their connections, to all servers alike. One machine of subscribers had 52% of its time stolen, so this is probably the crowd that keeps itself behind. It was not traced, and nothing was changed for it.
+The worst lag was still 15.4 s. Long after capture had caught up, up to 327 subscribers at a time kept losing their connections, to all servers alike. One machine of subscribers had 52% of its time stolen, so this is probably the crowd that keeps itself behind. All who lagged or reconnected were on that machine, whose status calls timed out too. A shortage of cores alone gave no reconnect. Nothing was changed for it.
