@@ -253,6 +253,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 
 | Entry | Subject |
 |---|---|
+| [full-machine-v9](checking/full-machine-v9.md) | Four runs that failed on a full machine |
 | [leads-v9](checking/leads-v9.md) | Leads that the testers of the first fixes left |
 | [record-v9](checking/record-v9.md) | The outside checker, on the first fixes after v0.8.0 |
 | [fault-model](checking/fault-model.md) | Which losses cannot be avoided, and which could |

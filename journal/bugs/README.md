@@ -23,7 +23,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
-| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 198 | See the [README](../../README.md#known-issues) |
+| [Found in v0.8.0, and in its fixes](#found-in-v080-and-in-its-fixes) | 199 | See the [README](../../README.md#known-issues) |
 
 ## The map
 
@@ -788,6 +788,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [HK7](HK7.md) A topic was not filled after an upgrade that had been undone
 - [HK8](HK8.md) A bucket of v0.8.0 was filled behind its markers
 - [HL1-HL6](HL1-HL6.md) What the latest fixes had left, or brought
+- [HL7](HL7.md) Receipts of a lost cluster pass, if they come in order (open)
 - [HM1-HM2](HM1-HM2.md) The most that one store may hold
 - [HM3](HM3.md) One burst of merges slowed a store's heartbeats for 10 s
 - [HM4](HM4.md) On a quiet cluster, a store that has made wide merges stays refused
