@@ -48,3 +48,6 @@ Nobody has tried a real Kafka, `deploy/check` with five replicas, or the new rul
 | The simulator | `truth.History` assumes that two lives of an ID share a key. Runs with gateways no longer have stores that share a client |
 | Fleets | Delivery took over a second in 14 of 27 runs, with v0.8.0 too. A rehearsal with 3,000 stores began with waits of over 500 ms, on both builds |
 | Not tried | A hung leader's disk beside slow successors; tenants' JSON and their shares of a gateway under TLS; merges beside full stores on real programs |
+| `sqlitecopy` | Killed just at the end of its contents, it could meet [NU7](../bugs/NU7.md)'s refusal at every start |
+| Leaders of v0.7.0 | Other requests that they partly ignore, such as a sink's destination, are not refused |
+| `examples/pebbledb` | Pebble may not flush a lone large batch of short keys at a start, where `lastFlushed` takes it to have. `storetest` does not assert that its folder has a middle log |
